@@ -7,8 +7,9 @@ Found by a model that tried the product as a new user.
 **Cause.** The impression waited for the watermark, and the play did not.
 
 **Fix.** A deploy, and so the test kit, refuses such a look-up unless the job calls `allowingLaterWrites()`. Loading a deployed job does not check, so a job of 0.8.0 starts and replays.
-A deploy also passes if the running job has the same look-up and the same writer. Otherwise that job could not be paused, restored or given a parameter.
+A deploy also passes if the running job has the same look-up and the same writer. Otherwise that job could not be restored or given a parameter.
+The first version of the fix refused those all the same, since each deploy is first tried in a process that knows no earlier catalog. That trial now leaves this check to the controller.
 
 Updates and imports are not judged. They carry no event time, and any table can get them, so the rule would refuse every look-up.
 
-**Test.** `LaterWritesTest`.
+**Tests.** `LaterWritesTest` and `RunningLookUpTest`.

@@ -20,6 +20,7 @@ import io.tidetable.engine.plan.ChangeLetters;
 import io.tidetable.engine.plan.DeclaredOrder;
 import io.tidetable.engine.plan.Definition;
 import io.tidetable.engine.plan.Duties;
+import io.tidetable.engine.plan.LaterWrites;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Planner;
 import io.tidetable.engine.spill.SpillSizes;
@@ -86,6 +87,16 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     public Catalog describe(JobSpec job, @Nullable Catalog previous) {
         if (previous != null) guard.beforeDescribing(job);
         Definition definition = Definition.of(job, jobs);
+        LaterWrites.check(definition, previous);
+        return catalogOf(definition, previous);
+    }
+
+    /** What a later version of a job declares, without the checks that depend on the version that is running. */
+    public Catalog describeAlone(JobSpec job) {
+        return catalogOf(Definition.of(job, jobs), null);
+    }
+
+    private static Catalog catalogOf(Definition definition, @Nullable Catalog previous) {
         return DeclaredOrder.deploy(definition, previous).withDuties(Duties.of(definition));
     }
 

@@ -34,7 +34,7 @@ public final class DeclaredOrder {
     public static Catalog deploy(Definition job, @Nullable Catalog previous) {
         var before = new DeclaredOrder(previous);
         before.arrangeFields(job);
-        LaterWrites.check(job, previous);
+
         // Those of fields that the job has dropped stay, for a rollback.
         Stream<String> fields = Stream.concat(
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));

@@ -9,13 +9,12 @@ import org.jspecify.annotations.Nullable;
  * Refuses a look-up in event time that could see a write from after its record's time. Only the writes of stages and timers in event
  * time wait for their turn. A client's update has no event time, and is not judged here.
  *
- * <p> A look-up that the running job has in the same form is left alone, so that the job can still be restored,
- * paused, or given other parameters.
+ * <p> A look-up that the running job has in the same form is left alone, so that the job can still be restored, or given other parameters.
  */
-final class LaterWrites {
+public final class LaterWrites {
     private LaterWrites() {}
 
-    static void check(Definition job, @Nullable Catalog previous) {
+    public static void check(Definition job, @Nullable Catalog previous) {
         for (DeclaredSequence lookUp : job.timing.sequences) {
             if (lookUp.folds || lookUp.allowsLaterWrites) continue;
             List<DeclaredStage> writers = job.stages.stream()

@@ -58,7 +58,14 @@ public final class FirstJob {
         return EmptyJob.spec().jar();
     }
 
-    static Catalog describe(JobSpec job) {
+    /** For a later version, which the controller checks against the running one. */
+    static Catalog describeAlone(JobSpec job) {
+        try (OffHeapEngine engine = new OffHeapEngine()) {
+            return engine.describeAlone(job);
+        }
+    }
+
+    private static Catalog describe(JobSpec job) {
         try (OffHeapEngine engine = new OffHeapEngine()) {
             return engine.describe(job, null);
         }

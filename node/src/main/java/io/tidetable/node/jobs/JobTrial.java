@@ -101,7 +101,7 @@ public final class JobTrial {
 
     private static Verdict judge(JobSpec job, boolean isNew) {
         try {
-            return new Loads(isNew ? FirstJob.check(NextVersion.Kind.NEW_JOB, job) : FirstJob.describe(job));
+            return new Loads(isNew ? FirstJob.check(NextVersion.Kind.NEW_JOB, job) : FirstJob.describeAlone(job));
         } catch (IllegalArgumentException e) {
             return new Fails(String.valueOf(e.getMessage()));
         }
