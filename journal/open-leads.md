@@ -30,7 +30,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - In one of two runs of timetable C, a backlog [drained so slowly](timetables-on-one-machine.md) that reads were stale for 32 s.
 - In three recorded histories under faults on crowded cores, health had not returned after 45 to 125 s. One was repeated on eight idle cores, with round trips of 20 ms. Reads were then fresh again, but nine partitions were still short of copies after 45 s.
 - In the case of [a bulk load that a join makes large](bugs/engine-shuffle-outgrows-memory.md), five nodes took 11.0 and 10.0 GB together, against 7.7 GB in one run of 0.7.0. None ran out of memory.
-- Setting a timer to 0 after a failed firing did not outdate its letter. A true resend to a dropped source got 400.
+- A true resend to a dropped source got 400.
 - With the named Kafka broker frozen, a reader took 31 s to catch up, and a sink 59 s. Whether reads were marked stale throughout was not checked.
 - A backup that met a pause, a resume and a node's death failed with "a job was being deployed".
 - A `job rollback` during a restart of all nodes had not returned after 45 s. After a minute of starved cores, batch time was 98 s behind.
