@@ -26,7 +26,7 @@ class ServiceTest {
     @Test
     void aFewBadCallsInASecondMissNoLevel() {
         var samples = new Samples();
-        for (int call = 0; call < 400; call++) samples.add(call * 5 * MILLI, call < 4 || call >= 395);
+        for (int call = 0; call < 400; call++) samples.add(5 * MILLI * call, call < 4 || call >= 395);
 
         assertThat(samples.missesOfLevel(bad -> bad > 0).boxed()).hasSize(5).allMatch(at -> at >= SECOND);
         assertThat(samples.badPercent()).isEqualTo(2.25);
