@@ -142,7 +142,7 @@ public final class JobCommand {
         }
     }
 
-    @Command(name = "show", description = "Shows the running job's version and parameters, with secrets hidden.")
+    @Command(name = "show", description = "Shows the running job's version, parameters and former names of fields, with secrets hidden.")
     static final class Show extends DataCommand {
         @Parameters(paramLabel = "NAME", arity = "0..1", description = "The job. Default: main.")
         private String name = JobDirectory.MAIN;
@@ -150,7 +150,8 @@ public final class JobCommand {
         @Override
         public void run(Tidetable client) {
             var job = new JobSummary(client.job(name).admin().job());
-            report(job.text(), job.json());
+            var names = NamesSummary.of(client.job(name).map().catalog());
+            report(job.text() + names.text(), names.addTo(job.json()));
         }
     }
 

@@ -57,7 +57,8 @@ class ChangingAJobTest {
         public void define(JobBuilder job) {
             var plays = job.source("plays");
             var byViewer = plays.keyBy(plays.key("viewer"));
-            plays.integer("optional");
+            plays.optional(plays.integer("optional"));
+            plays.ignores("trace");
             var watched = plays.integer(job.parameter("field", "watch_ms"), job.intParameter("least", 0));
             var viewers = job.table("viewers");
             var total = viewers.integer("total");
@@ -270,12 +271,11 @@ class ChangingAJobTest {
         deploy("--param=field=new", "--renamed=plays.old=new");
 
         send(producer, event);
-        assertThat(post("former", "renamed", "\"old\":20")).isEqualTo(200);
+        assertThat(post("former", "renamed", "\"old\":20,\"trace\":{\"span\":[1]}")).isEqualTo(200);
         run(
                         "ingest",
                         Files.writeString(folder.resolve("former.csv"), "viewer,old,more\nrenamed,300,1\n"),
-                        "--job=plays",
-                        "--missing=optional")
+                        "--job=plays")
                 .json();
         run(
                         "ingest",
@@ -284,6 +284,7 @@ class ChangingAJobTest {
                 .json();
         assertThat(post("words", "renamed", "\"old\":\"many\"")).isEqualTo(400);
         run("job", "rollback", "plays").json();
+        assertThat(run("job", "show", "plays").json().toString()).contains("plays.new is renamed to old", "plays.trace is ignored");
         assertThat(post("later", "renamed", "\"new\":50000")).isEqualTo(200);
 
         var session = job.session();
