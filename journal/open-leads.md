@@ -7,7 +7,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - A resumed follower, or one that is restored alone, closes its gate only when a copy's feed finds that it must load again. A followed output may get in just before, and look up the old copy.
 - Two rival pumps may make a follower look fresh for an epoch.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
-- Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - An `export` by an account that may read only single tables does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
 - `ingest` of another account's grown file advises another stream's name, which would apply the file twice. An edit of one of several skipped last lines discards the note of them all.
@@ -38,5 +37,4 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - In [timetable A](final-check-of-promises.md#timetables) on 0.7.0, one producer had no commit for 120 s. [Two ways to that](bugs/clients-producer-stays-with-busy-node.md) are closed, but neither is proven to be that run's cause. Epochs [stalled for 8 s](../docs/performance.md#failures) after one repair.
 - Seconds after a cut had healed, `status` was healthy while `job deploy --name` was refused, since two nodes were still fenced.
 - `cluster start` took 41 to 47 s after an upgrade from 0.7.0. No control was run.
-- With `missing=amount,cents,coupon`, a deploy that dropped `cents` was accepted, and records with both names but no `coupon` became dead letters. A deploy's refusal also advised a `missing` that the next deploy refused.
 - On overloaded cores, three Kafka sources believed a wrong date. It did not repeat alone, and the sender may have stalled.

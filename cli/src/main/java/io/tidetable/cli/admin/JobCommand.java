@@ -142,7 +142,10 @@ public final class JobCommand {
         }
     }
 
-    @Command(name = "show", description = "Shows the running job's version, parameters and former names of fields, with secrets hidden.")
+    @Command(
+            name = "show",
+            description =
+                    "Shows the running job's version, parameters and former names of fields, with secrets hidden.")
     static final class Show extends DataCommand {
         @Parameters(paramLabel = "NAME", arity = "0..1", description = "The job. Default: main.")
         private String name = JobDirectory.MAIN;

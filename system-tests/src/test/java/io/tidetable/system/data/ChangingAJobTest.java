@@ -271,7 +271,8 @@ class ChangingAJobTest {
         deploy("--param=field=new", "--renamed=plays.old=new");
 
         send(producer, event);
-        assertThat(post("former", "renamed", "\"old\":20,\"trace\":{\"span\":[1]}")).isEqualTo(200);
+        assertThat(post("former", "renamed", "\"old\":20,\"trace\":{\"span\":[1]}"))
+                .isEqualTo(200);
         run(
                         "ingest",
                         Files.writeString(folder.resolve("former.csv"), "viewer,old,more\nrenamed,300,1\n"),
@@ -284,7 +285,8 @@ class ChangingAJobTest {
                 .json();
         assertThat(post("words", "renamed", "\"old\":\"many\"")).isEqualTo(400);
         run("job", "rollback", "plays").json();
-        assertThat(run("job", "show", "plays").json().toString()).contains("plays.new is renamed to old", "plays.trace is ignored");
+        assertThat(run("job", "show", "plays").json().toString())
+                .contains("plays.new is renamed to old", "plays.trace is ignored");
         assertThat(post("later", "renamed", "\"new\":50000")).isEqualTo(200);
 
         var session = job.session();
