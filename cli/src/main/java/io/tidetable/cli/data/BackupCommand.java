@@ -6,7 +6,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.node.DataFolder;
 import io.tidetable.tools.backup.BackupAddress;
-import io.tidetable.tools.backup.ClusterSaver;
+import io.tidetable.tools.backup.save.ClusterSaver;
 import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.nio.file.Files;

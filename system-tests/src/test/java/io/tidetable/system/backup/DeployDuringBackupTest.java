@@ -12,7 +12,7 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
-import io.tidetable.tools.backup.JobSaver;
+import io.tidetable.tools.backup.save.JobSaver;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.catalog.Deadlines;

@@ -48,7 +48,7 @@ public record BackupManifest(
     /** Before the name of the file with an output's records, in a backup without parts. */
     public static final String RELEASED_OUTPUT_PREFIX = "output-";
 
-    static final String FILE = "backup.json";
+    public static final String FILE = "backup.json";
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
@@ -89,7 +89,7 @@ public record BackupManifest(
         dir.write(FILE, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(json));
     }
 
-    BackupManifest withoutSecrets() {
+    public BackupManifest withoutSecrets() {
         List<JobSpec.Parameter> hidden =
                 parameters.stream().filter(SecretParameters::isSecret).toList();
         return with(

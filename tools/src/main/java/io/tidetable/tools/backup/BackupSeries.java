@@ -28,9 +28,9 @@ import java.util.stream.Collectors;
  * data/NAME/   the files of the parts that it wrote, which later backups may reuse
  * </pre>
  */
-record BackupSeries(BackupStore store) {
+public record BackupSeries(BackupStore store) {
     private static final String DATA = "data/";
-    static final String DATA_LINK = "data";
+    public static final String DATA_LINK = "data";
 
     /** The files that a backup writes under its name. No others are ever deleted there. */
     private static final Pattern OWN_FILE = Pattern.compile(
@@ -45,11 +45,11 @@ record BackupSeries(BackupStore store) {
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    static boolean isName(String text) {
+    public static boolean isName(String text) {
         return NAME.matcher(text).matches();
     }
 
-    static String dataFolder(String backup) {
+    public static String dataFolder(String backup) {
         return DATA + backup;
     }
 
@@ -60,7 +60,7 @@ record BackupSeries(BackupStore store) {
     }
 
     /** For a place without finished backups. It may be another place's data folder, or its own data folder may be another place. */
-    void requireOnlyLeftovers() throws IOException {
+    public void requireOnlyLeftovers() throws IOException {
         NavigableSet<String> begun = begun();
         if (begun.isEmpty()
                 && !(Set.of(DATA_LINK).containsAll(entriesIn(store))
@@ -76,7 +76,7 @@ record BackupSeries(BackupStore store) {
     }
 
     /** Returns the new backup's name. */
-    String begin() throws IOException {
+    public String begin() throws IOException {
         NavigableSet<String> begun = begun();
         int number = begun.isEmpty() ? 1 : Integer.parseInt(begun.getLast().substring(0, NUMBER_DIGITS)) + 1;
         String name = String.format(
@@ -92,7 +92,7 @@ record BackupSeries(BackupStore store) {
     }
 
     /** Writes the manifest and then looks for the marker. {@link #stopUnlessFinished} does the reverse, so one of them sees the other. */
-    void finish(String name, BackupManifest manifest) throws IOException {
+    public void finish(String name, BackupManifest manifest) throws IOException {
         requireRunning(name);
         manifest.write(store.folder(name));
         try {
@@ -108,7 +108,7 @@ record BackupSeries(BackupStore store) {
     }
 
     /** Whether the backup is unfinished. If it is still running, it will then fail. */
-    boolean stopUnlessFinished(String name) throws IOException {
+    public boolean stopUnlessFinished(String name) throws IOException {
         if (isFinished(name)) return false;
         store.delete(marker(name));
         return !isFinished(name);
@@ -118,7 +118,7 @@ record BackupSeries(BackupStore store) {
         return dataFolder(name) + "/" + BackupTask.Save.MARKER;
     }
 
-    void requireFilesOf(List<BackupPart> parts) throws IOException {
+    public void requireFilesOf(List<BackupPart> parts) throws IOException {
         Set<String> files = new HashSet<>();
         for (String folder : parts.stream()
                 .flatMap(BackupPart::files)
@@ -132,20 +132,20 @@ record BackupSeries(BackupStore store) {
                 "files of this backup have gone from " + store + ". Run only one backup at a time there");
     }
 
-    List<String> ownFiles(String name) throws IOException {
+    public List<String> ownFiles(String name) throws IOException {
         return filesUnder(name + "/").stream()
                 .filter(OWN_FILE.asMatchPredicate())
                 .toList();
     }
 
-    List<String> dataFiles(String name) throws IOException {
+    public List<String> dataFiles(String name) throws IOException {
         return filesUnder(dataFolder(name) + "/").stream()
                 .filter(DATA_FILE.asMatchPredicate())
                 .toList();
     }
 
     /** See {@link DataSharers#sign}. */
-    Optional<String> signOfSharedData() throws IOException {
+    public Optional<String> signOfSharedData() throws IOException {
         Optional<Path> place = store.localPath();
         return place.isPresent() ? new DataSharers(place.get()).sign() : Optional.empty();
     }
@@ -155,7 +155,7 @@ record BackupSeries(BackupStore store) {
     }
 
     /** The backups that have written to this place's data folder. */
-    NavigableSet<String> namesWithData() throws IOException {
+    public NavigableSet<String> namesWithData() throws IOException {
         return namesIn(store.folder(DATA));
     }
 
@@ -167,17 +167,17 @@ record BackupSeries(BackupStore store) {
         return files.isEmpty();
     }
 
-    boolean isFinished(String name) throws IOException {
+    public boolean isFinished(String name) throws IOException {
         return store.folder(name).has(BackupManifest.FILE);
     }
 
     /** The backups that have a folder of their own. */
-    NavigableSet<String> names() throws IOException {
+    public NavigableSet<String> names() throws IOException {
         return namesIn(store);
     }
 
     /** Those, and the backups that have only data. */
-    NavigableSet<String> begun() throws IOException {
+    public NavigableSet<String> begun() throws IOException {
         NavigableSet<String> names = names();
         names.addAll(namesWithData());
         return names;

@@ -36,7 +36,7 @@ public record Crew(BackupPlace place, boolean onNodes, Consumer<String> remark) 
     private static final int MOST_TASKS_HERE = 32;
     private static final int READ_TRIES = 5;
 
-    BackupStore store() {
+    public BackupStore store() {
         return BackupStore.of(place);
     }
 
@@ -46,7 +46,7 @@ public record Crew(BackupPlace place, boolean onNodes, Consumer<String> remark) 
      * @param rows about how many the tasks will read
      * @throws RefusedException if a change in the cluster has cut a task off, so that the backup needs a new snapshot
      */
-    List<TaskState.Finished> save(
+    public List<TaskState.Finished> save(
             Tidetable job, String title, long rows, List<? extends BackupTask> tasks, Consumer<BackupTask> finished)
             throws IOException {
         List<Integer> owners = job.map().owners();

@@ -12,19 +12,19 @@ import java.util.SequencedMap;
  *
  * @param jobs by name, as {@link JobBackup#allIn} gives them. Empty if the backup's format has no parts.
  */
-record FinishedBackup(SequencedMap<String, BackupParts> jobs) {
-    static FinishedBackup read(BackupStore folder) throws IOException {
+public record FinishedBackup(SequencedMap<String, BackupParts> jobs) {
+    public static FinishedBackup read(BackupStore folder) throws IOException {
         SequencedMap<String, BackupParts> jobs = new LinkedHashMap<>();
         for (JobBackup job : JobBackup.allIn(folder))
             if (job.manifest().hasParts()) jobs.put(job.name(), BackupParts.read(job.folder()));
         return new FinishedBackup(jobs);
     }
 
-    boolean isOf(long cluster) {
+    public boolean isOf(long cluster) {
         return !jobs.isEmpty() && jobs.firstEntry().getValue().cluster() == cluster;
     }
 
-    List<String> dataFiles() {
+    public List<String> dataFiles() {
         return jobs.values().stream()
                 .flatMap(BackupParts::all)
                 .flatMap(BackupPart::files)

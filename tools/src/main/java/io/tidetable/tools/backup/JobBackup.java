@@ -20,7 +20,7 @@ public record JobBackup(String name, JobResources resources, BackupStore folder,
     /** Only the backup of one named job has it. {@link BackupJobs} has the resources in a cluster's backup. */
     private static final String RESOURCES = "resources.json";
 
-    static void writeResources(BackupStore backup, JobResources resources) throws IOException {
+    public static void writeResources(BackupStore backup, JobResources resources) throws IOException {
         backup.write(RESOURCES, JsonMapper.shared().writeValueAsBytes(resources));
     }
 

@@ -9,15 +9,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Runs blocking work on several threads. */
-final class Parallel {
-    interface Work<T> {
+public final class Parallel {
+    public interface Work<T> {
         void on(T item) throws IOException;
     }
 
     private Parallel() {}
 
     /** The first failure interrupts the other work, and is thrown once that work has ended. */
-    static <T> void forEach(List<T> items, int threads, Work<T> work) throws IOException {
+    public static <T> void forEach(List<T> items, int threads, Work<T> work) throws IOException {
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 Math.max(1, threads), Thread.ofVirtual().factory())) {
             var ends = new ExecutorCompletionService<T>(pool);

@@ -1,2 +1,2 @@
-/** The files of a backup, and how they are restored. */
+/** The files of a backup, and how they are read and restored. */
 package io.tidetable.tools.backup;

@@ -1,5 +1,8 @@
-package io.tidetable.tools.backup;
+package io.tidetable.tools.backup.save;
 
+import io.tidetable.tools.backup.FinishedBackup;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupSeries;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.storage.io.Presence;
 import java.io.IOException;

@@ -1,5 +1,12 @@
-package io.tidetable.tools.backup;
+package io.tidetable.tools.backup.save;
 
+import io.tidetable.tools.backup.BackupStreams;
+import io.tidetable.tools.backup.BackupCatalog;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupParts;
+import io.tidetable.tools.backup.BackupChecksums;
+import io.tidetable.tools.backup.Crew;
+import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.ClientOptions;

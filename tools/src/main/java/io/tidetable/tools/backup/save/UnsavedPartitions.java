@@ -1,4 +1,4 @@
-package io.tidetable.tools.backup;
+package io.tidetable.tools.backup.save;
 
 import io.tidetable.wire.backup.BackupTask;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.tidetable.tools.backup;
+package io.tidetable.tools.backup.save;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
