@@ -139,8 +139,7 @@ public final class IngestCommand extends OneJobCommand {
 
     private Extent.LastLine lastLine(Rereadable input) {
         if (streamName != null && !finished) return Extent.LastLine.HALF_WRITTEN;
-        boolean isFile = input.canBeReadAgain() && !input.isCopy();
-        return isFile && !finished ? Extent.LastLine.WHOLE_UNLESS_WRITTEN : Extent.LastLine.WHOLE;
+        return finished || input.isCopy() ? Extent.LastLine.WHOLE : Extent.LastLine.WHOLE_UNLESS_WRITTEN;
     }
 
     /** @param named the stream, unless it is to be found by the file's path and bytes */
@@ -163,6 +162,9 @@ public final class IngestCommand extends OneJobCommand {
         Remarks remarks = format.remarks(this::remark).after(start.takenLines());
         try (Spool spool = new Spool(source)) {
             NewEvents events = NewEvents.read(input, start, spool, remarks);
+            if (remarks.heldBackFrom() > 0 && isUnnamedInput())
+                throw new IOException("standard input is a file that is still being written, and no later run could send"
+                        + " only its rest. Nothing was applied. Name the file in place of -, or add --finished.");
             boolean anyNew = spool.records() > 0;
             // A field that a deploy adds during the run is no reason to stop half way.
             if (anyNew && !hasSent)

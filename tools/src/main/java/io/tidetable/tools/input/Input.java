@@ -26,6 +26,7 @@ public final class Input implements AutoCloseable {
 
     public static final String TOO_LONG = "it is longer than " + LINE_BYTES + " bytes";
 
+    private static final Path STANDARD_PATH = Path.of("/dev/stdin");
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final Extent.LastLine lastLine;
@@ -42,7 +43,8 @@ public final class Input implements AutoCloseable {
         lastLine = extent.lastLine();
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
-        writers = lastLine == Extent.LastLine.WHOLE_UNLESS_WRITTEN ? Writers.of(path) : null;
+        Path watched = file.equals(STANDARD) ? STANDARD_PATH : path;
+        writers = lastLine == Extent.LastLine.WHOLE_UNLESS_WRITTEN && Files.isRegularFile(watched) ? Writers.of(watched) : null;
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
         InputStream unzipped = BoundedInputStream.builder()

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.Objects;
 
 /**
- * Tells whether a file is still being written. Linux lists the open files of the processes that this user may inspect. Any other
+ * Tells whether a regular file is still being written. Linux lists the open files of the processes that this user may inspect. Any other
  * writer shows only by changing the file.
  *
  * @param opened what the file was like before it was read
@@ -33,7 +33,6 @@ record Writers(Path file, BasicFileAttributes opened) {
 
     /** Call it after the file has been read. The change is looked for last, since a writer may finish and close meanwhile. */
     boolean areAtWork() throws IOException {
-        if (!opened.isRegularFile()) return false;
         if (isOpenForWriting()) return true;
         awaitQuiet();
         try {
