@@ -163,8 +163,9 @@ public final class IngestCommand extends OneJobCommand {
         try (Spool spool = new Spool(source)) {
             NewEvents events = NewEvents.read(input, start, spool, remarks);
             if (remarks.heldBackFrom() > 0 && isUnnamedInput())
-                throw new IOException("standard input is a file that is still being written, and no later run could send"
-                        + " only its rest. Nothing was applied. Name the file in place of -, or add --finished.");
+                throw new IOException(
+                        "standard input is a file that is still being written, and no later run could send"
+                                + " only its rest. Nothing was applied. Name the file in place of -, or add --finished.");
             boolean anyNew = spool.records() > 0;
             // A field that a deploy adds during the run is no reason to stop half way.
             if (anyNew && !hasSent)

@@ -44,7 +44,9 @@ public final class Input implements AutoCloseable {
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
         Path watched = file.equals(STANDARD) ? STANDARD_PATH : path;
-        writers = lastLine == Extent.LastLine.WHOLE_UNLESS_WRITTEN && Files.isRegularFile(watched) ? Writers.of(watched) : null;
+        writers = lastLine == Extent.LastLine.WHOLE_UNLESS_WRITTEN && Files.isRegularFile(watched)
+                ? Writers.of(watched)
+                : null;
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
         InputStream unzipped = BoundedInputStream.builder()

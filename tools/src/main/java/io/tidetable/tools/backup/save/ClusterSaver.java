@@ -1,18 +1,18 @@
 package io.tidetable.tools.backup.save;
 
-import io.tidetable.tools.backup.DamagedBackupException;
-import io.tidetable.tools.backup.JobBackup;
-import io.tidetable.tools.backup.FinishedBackup;
-import io.tidetable.tools.backup.BackupJobs;
-import io.tidetable.tools.backup.BackupManifest;
-import io.tidetable.tools.backup.BackupSeries;
-import io.tidetable.tools.backup.BackupParts;
-import io.tidetable.tools.backup.Crew;
-import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.backup.TaskRunner;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.backup.BackupJobs;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupParts;
+import io.tidetable.tools.backup.BackupSeries;
+import io.tidetable.tools.backup.Crew;
+import io.tidetable.tools.backup.DamagedBackupException;
+import io.tidetable.tools.backup.FinishedBackup;
+import io.tidetable.tools.backup.JobBackup;
+import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.backup.BackupPart;
 import io.tidetable.wire.jobs.FeedPosition;

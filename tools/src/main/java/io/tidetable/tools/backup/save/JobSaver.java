@@ -1,12 +1,5 @@
 package io.tidetable.tools.backup.save;
 
-import io.tidetable.tools.backup.BackupStreams;
-import io.tidetable.tools.backup.BackupCatalog;
-import io.tidetable.tools.backup.BackupManifest;
-import io.tidetable.tools.backup.BackupParts;
-import io.tidetable.tools.backup.BackupChecksums;
-import io.tidetable.tools.backup.Crew;
-import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.ClientOptions;
@@ -15,6 +8,13 @@ import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.backup.BackupCatalog;
+import io.tidetable.tools.backup.BackupChecksums;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupParts;
+import io.tidetable.tools.backup.BackupStreams;
+import io.tidetable.tools.backup.Crew;
+import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;

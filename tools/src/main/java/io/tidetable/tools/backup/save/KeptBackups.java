@@ -1,10 +1,10 @@
 package io.tidetable.tools.backup.save;
 
-import io.tidetable.tools.backup.FinishedBackup;
-import io.tidetable.tools.backup.BackupManifest;
-import io.tidetable.tools.backup.BackupSeries;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.storage.io.Presence;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupSeries;
+import io.tidetable.tools.backup.FinishedBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

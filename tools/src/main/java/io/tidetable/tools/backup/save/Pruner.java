@@ -1,12 +1,12 @@
 package io.tidetable.tools.backup.save;
 
-import io.tidetable.tools.backup.Parallel;
+import io.tidetable.backup.store.BackupStore;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupParts;
+import io.tidetable.tools.backup.BackupSeries;
 import io.tidetable.tools.backup.DamagedBackupException;
 import io.tidetable.tools.backup.FinishedBackup;
-import io.tidetable.tools.backup.BackupManifest;
-import io.tidetable.tools.backup.BackupSeries;
-import io.tidetable.tools.backup.BackupParts;
-import io.tidetable.backup.store.BackupStore;
+import io.tidetable.tools.backup.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
