@@ -1,7 +1,6 @@
 package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Flow;
 import io.tidetable.api.JobBuilder;
@@ -27,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -339,22 +339,23 @@ class FeedGateTest extends Script {
         assertThat(answer(follower(), batch(PLAYS, true, "eve", 2))).isInstanceOf(Reply.Refused.class);
     }
 
-    /** Shows an open bug: a copy's deletes are events of its feed, and a full job takes no events. */
     @Test
-    void expectedToFailAFullFollowerTakesItsCopysDeletes() {
+    void aFullFollowerTakesALoadThatShrinksItsCopyAndNoOtherRows() {
         load();
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
         world.timeline.runFor(2 * Timeline.SECOND);
+        assertThat(answer(follower(), batch(MEMBERS, true, "bob", 1))).isInstanceOf(Reply.Refused.class);
 
-        List<Reply> delete = produce(follower(), batch(MEMBERS, true, "ann", 0));
-        world.timeline.runFor(10 * Timeline.SECOND);
-        boolean kept = has("members", "ann");
-        assertThatThrownBy(() -> assertThat(kept).isFalse()).isInstanceOf(AssertionError.class);
+        var deleting = FeedPosition.loading(originOf(MEMBERS), Optional.empty()).with(FeedPosition.Relief.DELETING);
+        assertThat(answer(follower(), batch(MEMBERS, deleting, new byte[0]))).isInstanceOf(Reply.Committed.class);
+        byte[] delete = Packed.sized(new byte[] {3, 'a', 'n', 'n', 0});
+        assertThat(answer(follower(), batch(MEMBERS, deleting, delete))).isInstanceOf(Reply.Committed.class);
+        feed(MEMBERS, true, "eve", 1);
+        world.timeline.runFor(2 * Timeline.SECOND);
 
-        world.servers.forEach(server -> server.handicaps.memoryPressure = 0);
-        within(10, () -> !delete.isEmpty());
-        world.timeline.runFor(Timeline.SECOND);
         assertThat(has("members", "ann")).isFalse();
+        assertThat(has("members", "eve")).isTrue();
+        assertThat(answer(follower(), batch(MEMBERS, true, "bob", 1))).isInstanceOf(Reply.Refused.class);
     }
 
     @Test

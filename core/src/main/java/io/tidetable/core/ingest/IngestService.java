@@ -18,6 +18,7 @@ import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.StreamNotes;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.view.Problem;
 import java.util.LinkedHashMap;
@@ -145,6 +146,7 @@ public final class IngestService {
     /** Such a stream may still ask where it stands, send again what is committed, skip offsets, and be closed. */
     private boolean mustWait(Request.Produce request, StreamPosition position) {
         return needsAdmission(request, position)
+                && !FeedGate.onlyDeletes(position.stream(), request.state())
                 && (yieldsToSlowest(position.stream())
                         || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
     }
@@ -177,9 +179,11 @@ public final class IngestService {
     }
 
     private boolean yieldsToSlowest(StreamId stream) {
-        return !only.isEmpty()
-                && !only.contains(hash(stream))
-                && !stream.freesMemory(state.job().catalog());
+        return !only.isEmpty() && !only.contains(hash(stream)) && !freesMemory(stream);
+    }
+
+    private boolean freesMemory(StreamId stream) {
+        return stream.freesMemory(state.job().catalog()) || FeedGate.shrinksCopy(stream, state);
     }
 
     private static EpochRun.StreamHash hash(StreamId stream) {
@@ -291,7 +295,7 @@ public final class IngestService {
         if (FeedGate.isOutdated(position.stream(), request.state(), state))
             return Optional.of(outdatedFeed(request.id()));
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
-        if (isKeptOut(position.stream()) && needsAdmission(request, position)) {
+        if (isKeptOut(position.stream(), request.state()) && needsAdmission(request, position)) {
             lag.pushedBack(position.stream(), queuedNanos);
             return Optional.of(keptOut(request.id()));
         }
@@ -392,18 +396,18 @@ public final class IngestService {
     }
 
     private void refuseHeld(StreamId id, Backlog stream) {
-        if ((stream.heldBytes() == 0 && !isRunningFeed(id)) || !isKeptOut(id)) return;
+        if ((stream.heldBytes() == 0 && !isRunningFeed(id)) || !isKeptOut(id, StreamState.NONE)) return;
         long next = state.stream(id).next();
         lag.pushedBack(id, stream.queuedNanos());
-        stream.drop(batch -> batch.from() >= next && batch.to() > batch.from(), this::keptOut);
+        stream.drop(batch -> batch.from() >= next && batch.to() > batch.from() && isKeptOut(id, batch.request().state()), this::keptOut);
     }
 
-    private boolean isKeptOut(StreamId stream) {
+    private boolean isKeptOut(StreamId stream, StreamState position) {
         // A new feed of a paused job may note where it starts, by a batch without records.
         boolean starts = stream.isFeed() && state.stream(stream).state().isEmpty();
         if (paused && !starts && !SinkState.isStream(stream.name())) return true;
         if (!gate.passes(stream)) return true;
-        return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
+        return !full.isEmpty() && !freesMemory(stream) && !FeedGate.onlyDeletes(stream, position);
     }
 
     private Reply.Refused keptOut(long id) {

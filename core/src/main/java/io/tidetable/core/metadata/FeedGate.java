@@ -107,6 +107,17 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<Strea
                                 && feed.since() != at.origin().followedSince()));
     }
 
+    /** Whether a batch with that position has only deletes of a copy, which a full job takes too. */
+    public static boolean onlyDeletes(StreamId stream, StreamState position) {
+        return stream.isFeed() && FeedPosition.reliefOf(position.bytes()) == FeedPosition.Relief.DELETING;
+    }
+
+    /** Whether the stream is loading a copy with fewer rows than it had, and so may go past the memory limit. */
+    public static boolean shrinksCopy(StreamId stream, ClusterState state) {
+        return stream.isFeed()
+                && FeedPosition.reliefOf(state.stream(stream).state().bytes()) != FeedPosition.Relief.NONE;
+    }
+
     public boolean isClosed() {
         return !awaited.isEmpty();
     }

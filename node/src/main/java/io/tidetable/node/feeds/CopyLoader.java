@@ -1,12 +1,16 @@
 package io.tidetable.node.feeds;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.FeedPosition.Relief;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.view.Problem;
 import java.util.List;
 
 /**
@@ -16,13 +20,41 @@ import java.util.List;
 record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream stream) {
     private static final int SCAN_THREADS = 4;
 
+    /** Whether the follower is at its memory limit, where it takes no deletes, and a load would leave the copy with fewer rows. */
+    boolean wouldFreeMemory() {
+        if (stream.start().isEmpty()) return false;
+        if (stream.start().get().relief() != Relief.NONE) return true;
+        Status own = statusOf(follower);
+        if (!own.problemCodes().contains(Problem.Code.MEMORY_FULL)) return false;
+        // A status lacks the rows of partitions that are recovering.
+        Status theirs = statusOf(upstream);
+        return theirs.serving() && rowsOf(feed.upstream(), theirs) < rowsOf(feed.copy(), own);
+    }
+
+    private static Status statusOf(Tidetable job) {
+        return Futures.await(job.status(job.jobId().name()));
+    }
+
+    private static long rowsOf(String table, Status status) {
+        return status.tables().stream()
+                .filter(size -> size.name().equals(table))
+                .mapToLong(Status.TableSize::rows)
+                .sum();
+    }
+
     /** Returns the position after the load. */
-    FeedPosition load(FeedPosition.Origin origin, Feeds ofFollower) {
-        var loading = FeedPosition.loading(origin, stream.start());
-        stream.closeGate(loading);
+    FeedPosition load(FeedPosition.Origin origin, Feeds ofFollower, boolean freesMemory) {
+        FeedPosition start = FeedPosition.loading(origin, stream.start());
+        FeedPosition deleting = freesMemory ? start.with(Relief.DELETING) : start;
+        FeedPosition loading = freesMemory ? start.with(Relief.WRITING) : start;
+        stream.closeGate(deleting);
         try (Snapshot theirs = upstream.snapshot()) {
             requireWhole(theirs);
-            deleteSurplus(theirs, loading);
+            deleteSurplus(theirs, deleting);
+            if (freesMemory) {
+                stream.send(deleting);
+                stream.awaitCommits();
+            }
             Catalog catalog = theirs.catalog();
             var rows = new Repacker(
                     feed,

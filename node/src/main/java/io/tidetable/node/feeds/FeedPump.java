@@ -122,7 +122,9 @@ final class FeedPump implements AutoCloseable {
                 .filter(at ->
                         origin.continues(at.origin(), feed) && !at.cursor().isEmpty());
         Optional<OutputCursor> cursor = saved.flatMap(at -> FeedStart.cursor(upstream, feed, at));
-        if (cursor.isPresent()) {
+        var loader = new CopyLoader(feed, upstream, follower, stream);
+        boolean freesMemory = feed.fillsCopy() && loader.wouldFreeMemory();
+        if (cursor.isPresent() && !freesMemory) {
             FeedPosition at = saved.orElseThrow();
             // The sender that closed the gate may have ended before this step.
             if (!at.whole()) stream.awaitUpdates();
@@ -131,7 +133,7 @@ final class FeedPump implements AutoCloseable {
         if (!feed.fillsCopy())
             return new FeedPosition(origin, oldest(stream, upstream, origin).toString(), true);
         problem = Optional.of("is loading a snapshot, and the job's other events and its timers wait meanwhile");
-        return new CopyLoader(feed, upstream, follower, stream).load(origin, task.catalog.feeds());
+        return loader.load(origin, task.catalog.feeds(), freesMemory);
     }
 
     private OutputCursor oldest(FeedStream stream, Tidetable upstream, FeedPosition.Origin origin) {

@@ -1,9 +1,12 @@
 package io.tidetable.system.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.Tidetable;
+import io.tidetable.net.auth.AccountsFile;
+import io.tidetable.net.auth.Grant;
 import io.tidetable.system.support.Backups;
 import io.tidetable.system.support.LedgerCluster;
 import io.tidetable.system.support.Run;
@@ -13,11 +16,13 @@ import io.tidetable.tools.backup.Crew;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.backup.PartData;
 import io.tidetable.tools.backup.RestoreTarget;
+import io.tidetable.tools.cluster.ClusterFolder;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,6 +55,7 @@ class UnfinishedRestoreTest extends LedgerCluster {
                 assertThat(client.status().join().healthy()).isFalse();
                 assertThat(client.session().get("totals", "ann").stale()).isTrue();
             }
+            aReaderOfOneTableGetsNoSnapshot(second);
 
             assertThat(Run.on(second, "restore", backup, "--restart-lifetimes").error())
                     .contains("without --restart-lifetimes");
@@ -108,6 +114,16 @@ class UnfinishedRestoreTest extends LedgerCluster {
             assertThat(Run.on(fifth, "ingest", events).json().get("applied").asInt())
                     .isZero();
         }
+    }
+
+    private static void aReaderOfOneTableGetsNoSnapshot(LocalCluster cluster) throws IOException {
+        Path accounts = new ClusterFolder(cluster.dir()).secrets().accounts();
+        String secret = AccountsFile.add(accounts, "reader", List.of(Grant.parse("read:totals")));
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(() -> {
+            try (Tidetable reader = Tidetable.connect(cluster.clientOptions().withCredentials("reader", secret))) {
+                assertThatThrownBy(reader::snapshot).hasMessageContaining("a restore has not finished");
+            }
+        });
     }
 
     private static Path backUp(String name) {

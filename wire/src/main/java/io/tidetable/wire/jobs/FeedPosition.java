@@ -17,6 +17,7 @@ import java.util.Optional;
  *     that have been sent. For a copy, it is the {@link Feeds#resumption} after which the copy has last caught up.
  * @param replaces while a copy is being loaded: the {@link #loadedSince} from before
  * @param unstarted whether the feed has yet to take its first record. It starts at the oldest, and the cursor is where it was deployed.
+ * @param relief whether the copy is being loaded to free its job's memory
  */
 public record FeedPosition(
         Origin origin,
@@ -24,9 +25,21 @@ public record FeedPosition(
         boolean whole,
         long restored,
         @Since(Format.V7) int replaces,
-        @Since(Format.V7) boolean unstarted) {
+        @Since(Format.V7) boolean unstarted,
+        @Since(Format.V8) Relief relief) {
     /** Clients read positions too, and take one in a format that they do not know for that of a copy which is being loaded. */
     private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class, Format.V7);
+
+    private static final StoredCodec<FeedPosition> RELIEF_CODEC = StoredCodec.of(FeedPosition.class);
+
+    /** A full job takes no events, and so no deletes of a copy. If the table has fewer rows by now, the copy is loaded past the limit. */
+    public enum Relief {
+        NONE,
+        /** The batch has only deletes, so it needs no room at all. */
+        DELETING,
+        /** The load goes on for as long as the job has room for updates. */
+        WRITING
+    }
 
     /**
      * @param cluster the upstream job's id. A restore gives the job a new one.
@@ -57,17 +70,17 @@ public record FeedPosition(
     }
 
     public FeedPosition(Origin origin, String cursor, boolean whole, long restored) {
-        this(origin, cursor, whole, restored, 0, false);
+        this(origin, cursor, whole, restored, 0, false, Relief.NONE);
     }
 
     /** That of a copy which is being loaded from a snapshot. */
     public static FeedPosition loading(Origin origin, Optional<FeedPosition> before) {
         return new FeedPosition(
-                origin, "", false, 0, before.map(FeedPosition::loadedSince).orElse(origin.followedSince), false);
+                origin, "", false, 0, before.map(FeedPosition::loadedSince).orElse(origin.followedSince), false, Relief.NONE);
     }
 
     public static FeedPosition unstarted(Origin origin, String cursor) {
-        return new FeedPosition(origin, cursor, true, 0, 0, true);
+        return new FeedPosition(origin, cursor, true, 0, 0, true, Relief.NONE);
     }
 
     /** The {@link Feed#since} of the feed whose fields all rows of the copy have. */
@@ -110,11 +123,19 @@ public record FeedPosition(
         return new FeedPosition(origin, cursor, whole, ofJob.resumption());
     }
 
+    public FeedPosition with(Relief other) {
+        return new FeedPosition(origin, cursor, whole, restored, replaces, unstarted, other);
+    }
+
+    public static Relief reliefOf(byte[] state) {
+        return of(state).map(FeedPosition::relief).orElse(Relief.NONE);
+    }
+
     public FeedPosition movedTo(String nextCursor, boolean endsEpoch) {
         return new FeedPosition(origin, nextCursor, endsEpoch, restored);
     }
 
     public byte[] encode() {
-        return CODEC.encode(this);
+        return (relief == Relief.NONE ? CODEC : RELIEF_CODEC).encode(this);
     }
 }

@@ -118,9 +118,11 @@ public final class InputAdmission {
 
     /** Dead letters may be what has filled a node, so they can be sent again for as long as it takes updates. */
     private Predicate<ToController.Range> pastTheLimit(Reports reports) {
+        Predicate<ToController.Range> deletes = range -> FeedGate.onlyDeletes(range.stream(), range.state());
         if (reports.byMember().values().stream()
-                .anyMatch(report -> report.memory().outOfRoom())) return _ -> false;
-        return range -> range.stream().freesMemory(state.job().catalog());
+                .anyMatch(report -> report.memory().outOfRoom())) return deletes;
+        return deletes.or(range ->
+                range.stream().freesMemory(state.job().catalog()) || FeedGate.shrinksCopy(range.stream(), state));
     }
 
     public ToExecutor.Open open(CommittedEpoch epoch, ShuffleBudgets.Plan plan, EpochTime time, List<Integer> closing) {
