@@ -118,7 +118,7 @@ class UnfinishedRestoreTest extends LedgerCluster {
 
     private static void aReaderOfOneTableGetsNoSnapshot(LocalCluster cluster) throws IOException {
         Path accounts = new ClusterFolder(cluster.dir()).secrets().accounts();
-        String secret = AccountsFile.add(accounts, "reader", List.of(Grant.parse("read:totals")));
+        String secret = AccountsFile.add(accounts, "reader", List.of(Grant.parse("read:table=totals")));
         await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(() -> {
             try (Tidetable reader = Tidetable.connect(cluster.clientOptions().withCredentials("reader", secret))) {
                 assertThatThrownBy(reader::snapshot).hasMessageContaining("a restore has not finished");
