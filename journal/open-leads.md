@@ -4,19 +4,14 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible loss or wrong answers, only read
 
-- A resumed follower, or one that is restored alone, closes its gate only when a copy's feed finds that it must load again. A followed output may get in just before, and look up the old copy.
-- Two rival pumps may make a follower look fresh for an epoch.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
-- An `export` by an account that may read only single tables does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
+- `erase` does not search other rows' fields, and says so.
 - `ingest` of another account's grown file advises another stream's name, which would apply the file twice. An edit of one of several skipped last lines discards the note of them all.
-- A feed that restarts just after it has closed the gate may let an update look up a part of a copy. A pending erasure skips a copy whose upstream has been removed meanwhile. An erasure does not reach a cluster's first named job if that is deployed after it began, nor a feed that is added and removed between two of its looks.
-- An erasure's watch can outlive its end by a minute, so a follower that is deployed then may lose a row that was made anew.
 
 ## Possible stops, only read
 
 - A follower that fills up while its gate is closed holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
-- `restore` may wait without end to give a follower its records, if that follower copies a partial copy of a paused job.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
 - Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.

@@ -399,7 +399,11 @@ public final class IngestService {
         if ((stream.heldBytes() == 0 && !isRunningFeed(id)) || !isKeptOut(id, StreamState.NONE)) return;
         long next = state.stream(id).next();
         lag.pushedBack(id, stream.queuedNanos());
-        stream.drop(batch -> batch.from() >= next && batch.to() > batch.from() && isKeptOut(id, batch.request().state()), this::keptOut);
+        stream.drop(
+                batch -> batch.from() >= next
+                        && batch.to() > batch.from()
+                        && isKeptOut(id, batch.request().state()),
+                this::keptOut);
     }
 
     private boolean isKeptOut(StreamId stream, StreamState position) {

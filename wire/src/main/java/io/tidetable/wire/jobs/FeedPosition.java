@@ -76,7 +76,13 @@ public record FeedPosition(
     /** That of a copy which is being loaded from a snapshot. */
     public static FeedPosition loading(Origin origin, Optional<FeedPosition> before) {
         return new FeedPosition(
-                origin, "", false, 0, before.map(FeedPosition::loadedSince).orElse(origin.followedSince), false, Relief.NONE);
+                origin,
+                "",
+                false,
+                0,
+                before.map(FeedPosition::loadedSince).orElse(origin.followedSince),
+                false,
+                Relief.NONE);
     }
 
     public static FeedPosition unstarted(Origin origin, String cursor) {
