@@ -7,7 +7,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - `erase` does not search other rows' fields, and says so.
-- `ingest` of another account's grown file advises another stream's name, which would apply the file twice. An edit of one of several skipped last lines discards the note of them all.
 
 ## Possible stops, only read
 
