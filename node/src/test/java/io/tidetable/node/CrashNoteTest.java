@@ -11,17 +11,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CrashNoteTest {
-    private static final Consumer<CrashNote> NOTHING = _ -> {};
-
     @TempDir
     Path folder;
 
     @Test
     void killsNeverCountAndAReportOrALackOfMemoryDoesAtOnce() throws IOException {
-        for (int i = 0; i < 3; i++) assertThat(runAndDie(false, NOTHING)).isZero();
+        for (int i = 0; i < 3; i++) assertThat(runAndDie(false, _ -> {})).isZero();
         assertThat(runAndDie(true, CrashNote::ranOutOfMemory)).isEqualTo(1);
-        assertThat(runAndDie(false, NOTHING)).isEqualTo(2);
-        assertThat(runAndDie(false, NOTHING)).isZero();
+        assertThat(runAndDie(false, _ -> {})).isEqualTo(2);
+        assertThat(runAndDie(false, _ -> {})).isZero();
     }
 
     @Test
