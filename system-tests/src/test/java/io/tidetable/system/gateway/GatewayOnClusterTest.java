@@ -191,6 +191,17 @@ class GatewayOnClusterTest {
     }
 
     @Test
+    void anHttpReadWithoutATokenSeesItsAccountsUpdateOnAnyNode() {
+        for (int node = 0; node < nodes.size(); node++) {
+            call(node, VIEWERS + "tokenless", STRIKE, KEY, "round-" + node);
+            assertThat(json(call((node + 1) % nodes.size(), VIEWERS + "tokenless", null))
+                            .at("/row/strikes")
+                            .asInt())
+                    .isEqualTo(node + 1);
+        }
+    }
+
+    @Test
     void aReconnectToAnyNodeSeesTheLastUpdate() {
         for (int round = 1; round <= nodes.size(); round++) {
             try (Jedis jedis = redis(round % nodes.size())) {

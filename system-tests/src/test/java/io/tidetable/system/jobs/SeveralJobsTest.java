@@ -142,6 +142,9 @@ class SeveralJobsTest {
                 .contains("name the job");
         HttpResponse<String> posted = call(0, "/v1/sources/events/events?stream=s&offset=0&job=red", event);
         HttpResponse<String> updated = call(1, "/v1/tables/blue/rows/bob", "{\"set\": {\"sum\": 7}}", session(posted));
+        assertThat(call(3, "/v1/tables/blue/rows/bob", "").body())
+                .as("a read without the token")
+                .contains("\"sum\":7");
         assertThat(call(2, "/v1/tables/blue/rows/bob", "", session(updated)).body())
                 .contains("\"sum\":7");
         assertThat(call(3, "/v1/read", "{\"keys\": [{\"table\": \"red\", \"key\": \"bob\"}]}", session(updated))
