@@ -31,8 +31,8 @@ import org.junit.jupiter.api.Timeout;
 /** A link finds its node by the node's name. */
 @Timeout(60)
 class LinksTest {
-    private final InetAddress first = InetAddress.getByName("127.0.0.1");
-    private final InetAddress second = InetAddress.getByName("127.0.0.2");
+    private final InetAddress first = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    private final InetAddress second = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
     private final List<ServerSocket> servers = new ArrayList<>();
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final EventLoop loop = loops.next();
