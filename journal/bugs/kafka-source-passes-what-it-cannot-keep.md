@@ -11,3 +11,5 @@ One such log is still read on: one that begins exactly where the reading stands.
 **A broker before Kafka 3.1** is fetched from by the topic's name, so a consumer could read a remade topic until its next refresh of metadata. After each such fetch, the reader now asks the brokers for the name's id before it uses the records. A broker before 2.8 has no ids, and the manual says what to do.
 
 Tests: `KafkaSourceTest.aRecordThatInflates…`, `LostLogTest.aLogThatHasNone…`, `LogCheckTest` and `TopicWatchTest`.
+
+With a real broker of Kafka 3.0.2, the source read a topic and stopped when that was remade while the nodes were frozen. But so did 0.8.0, in three of three tries, so the third way has only been shown in the unit test.
