@@ -29,14 +29,17 @@ class RenamedFieldTest {
         IN_EVENT_TIME
     }
 
-    /** Sums the fields of those names. A new name is followed by "=" and the one that it renames, or by "/" and one that it replaces. */
+    /** Sums the fields of those names. A new name is followed by "=" and the one that it renames, or by "/" and one that it replaces. An ignored name has a minus. */
     private static Job spending(Kind kind, String... names) {
         return job -> {
             Source orders = job.source("orders");
             StringField customer = orders.key("customer");
             IntegerField at = orders.integer("at");
-            List<IntegerField> amounts =
-                    Stream.of(names).map(name -> declare(orders, name)).toList();
+            Stream.of(names).filter(name -> name.startsWith("-")).forEach(name -> orders.ignores(name.substring(1)));
+            List<IntegerField> amounts = Stream.of(names)
+                    .filter(name -> !name.startsWith("-"))
+                    .map(name -> declare(orders, name))
+                    .toList();
             Table customers = job.table("customers");
             IntegerField spent = customers.integer("spent");
             KeyedFlow keyed = orders.filter(_ -> {
@@ -160,7 +163,7 @@ class RenamedFieldTest {
     void aLetterThatWasMadeAfterTheDropMayGiveTheNewFieldAsZero() {
         try (Rig rig = new Rig(spending(Kind.SOUND, "fee"), 2, 1)) {
             rig.deploy(spending(Kind.SOUND, "fee", "tip"));
-            rig.deploy(spending(Kind.FOLD_THROWS, "tip"));
+            rig.deploy(spending(Kind.FOLD_THROWS, "tip", "-fee"));
             rig.send("orders", Packing.pack("a", 1L, 9L, 0L)).commit();
             rig.deploy(spending(Kind.SOUND, "tip"));
             assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).isEmpty();
