@@ -11,3 +11,5 @@ Found by a model testing feeds.
 **Cost.** After a resume, a follower with copies takes other input a few epochs later.
 
 **Test.** `FeedGateTest.aResumedFollowerWaitsUntilItsCopiesHaveCaughtUp`.
+
+**After an outage.** With the follower's five processes stopped in place of the pause, 0.8.0 missed all 200 bans too, in both of two rounds. With `CopiesFirst` none was missed. `bugs/replaced/jobs-follower-looks-up-old-copy-after-outage` tests that.

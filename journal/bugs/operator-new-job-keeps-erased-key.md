@@ -14,7 +14,7 @@ Found by a model testing the operator's tools, after the fix for [a new feed](op
 
 ## Four more gaps of the same kind
 
-A model found these by reading the code.
+A model found these by reading the code. The first and the third were then shown on real nodes of 0.8.0, and are gone with the fix. The other two need a narrow timing, and were not shown.
 
 | gap | fix |
 | --- | --- |
