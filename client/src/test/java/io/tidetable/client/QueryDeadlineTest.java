@@ -31,7 +31,7 @@ class QueryDeadlineTest {
 
             for (Query query : List.of(
                     all,
-                    all.after(10L << 38 | 1),
+                    all.after(10L << 38 | (1 << 4)),
                     all.orderBy("count"),
                     all.orderBy("count").sync()))
                 assertThatThrownBy(() -> session.query(query))

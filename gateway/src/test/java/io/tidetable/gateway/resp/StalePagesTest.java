@@ -42,7 +42,7 @@ class StalePagesTest {
     void aScanDoesNotBeginAtAStaleEpochUnlessItTakesStaleRows() throws IOException {
         assertThat(talk(SCAN)).startsWith("-STALE");
         assertThat(talk(resp("READONLY") + SCAN)).startsWith("+OK\r\n*2");
-        assertThat(talk(resp("SCAN", Long.toString(1L << 38 | 5), "MATCH", "viewers:*")))
+        assertThat(talk(resp("SCAN", Long.toString(1L << 38 | (5 << 4)), "MATCH", "viewers:*")))
                 .startsWith("*2");
     }
 

@@ -169,7 +169,7 @@ class ClientsAcrossJobsTest {
         for (String key : List.of("x", "y"))
             client.session().update(Update.of("red", key).set("sum", 1));
         Query query = Query.of("red").limit(1);
-        long cursorOfMain = (client.session().query(query).epoch() << 38) | 1;
+        long cursorOfMain = (client.session().query(query).epoch() << 38) | (1 << 4);
 
         assertRefused(Refusal.EPOCH_GONE, () -> client.session().query(query.after(cursorOfMain)));
     }
