@@ -1,6 +1,6 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.catalog.FailureMark;
+import io.tidetable.wire.timer.FailureMark;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;

@@ -11,7 +11,7 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.store.TimerField;
-import io.tidetable.wire.catalog.FailureMark;
+import io.tidetable.wire.timer.FailureMark;
 import java.util.function.LongUnaryOperator;
 
 /** A timer as the job declared it. */

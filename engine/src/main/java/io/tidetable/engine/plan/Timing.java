@@ -53,7 +53,7 @@ public record Timing(
      *
      * @param timer its number
      * @param firing the id of the timer's own stage
-     * @param marking the id of the stage that leaves a {@link io.tidetable.wire.catalog.FailureMark}
+     * @param marking the id of the stage that leaves a {@link io.tidetable.wire.timer.FailureMark}
      */
     public record Retry(int timer, int firing, int marking) {
         static final int STAGES = 3;

@@ -3,7 +3,7 @@ package io.tidetable.engine.spill;
 import io.tidetable.core.spi.storage.SpillFile;
 import io.tidetable.engine.store.row.Version;
 import io.tidetable.wire.Status;
-import io.tidetable.wire.catalog.FailureMark;
+import io.tidetable.wire.timer.FailureMark;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;

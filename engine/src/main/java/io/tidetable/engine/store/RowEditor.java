@@ -28,7 +28,7 @@ import io.tidetable.wire.Packed;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.catalog.Deadlines;
-import io.tidetable.wire.catalog.FailureMark;
+import io.tidetable.wire.timer.FailureMark;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.tidetable.engine.store;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.wire.catalog.FailureMark;
+import io.tidetable.wire.timer.FailureMark;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.tidetable.tools.deadletter;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.catalog.FailureMark;
 import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.timer.FailureMark;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package io.tidetable.wire.catalog;
+package io.tidetable.wire.timer;
 
 import java.nio.charset.StandardCharsets;
 
