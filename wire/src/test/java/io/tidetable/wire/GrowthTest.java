@@ -53,7 +53,35 @@ class GrowthTest {
         byte[] stored = codec.encode(AFTER);
         assertThat(codec.decode(stored)).isEqualTo(AFTER);
 
-        stored[1]++;
+        stored[1] = (byte) (Format.CURRENT.number() + 1);
         assertThatThrownBy(() -> codec.decode(stored)).hasMessageContaining("a later release");
+    }
+
+    record Grown(String name, @Since(Format.V8) long size) {}
+
+    record Shelf(List<Grown> items) {}
+
+    @Test
+    void aStoredRecordThatHasNotGrownIsInTheOldestClientsFormat() {
+        assertThat(StoredCodec.of(After.class).encode(AFTER)[1]).isEqualTo((byte) Format.OLDEST_CLIENT.number());
+    }
+
+    @Test
+    void onlyAValueThatUsesANewComponentIsInTheNewFormat() {
+        StoredCodec<Shelf> codec = StoredCodec.of(Shelf.class);
+        var plain = new Shelf(List.of(new Grown("a", 0)));
+        var sized = new Shelf(List.of(new Grown("a", 0), new Grown("b", 1)));
+
+        assertThat(codec.encode(plain))
+                .startsWith(0xff, Format.V7.number())
+                .endsWith(Codec.of(Shelf.class, Format.V7).encode(plain));
+        assertThat(codec.encode(sized)).startsWith(0xff, Format.V8.number());
+        assertThat(codec.decode(codec.encode(plain))).isEqualTo(plain);
+        assertThat(codec.decode(codec.encode(sized))).isEqualTo(sized);
+    }
+
+    @Test
+    void aNodesOwnRecordIsInTheCurrentFormat() {
+        assertThat(StoredCodec.forNodes(After.class).encode(AFTER)[1]).isEqualTo((byte) Format.CURRENT.number());
     }
 }

@@ -33,7 +33,7 @@ public record Lineage(
         List<LogEntry> updates,
         List<Long> digests,
         @Since(Format.V6) List<Integer> inputRounds) {
-    private static final StoredCodec<Lineage> CODEC = StoredCodec.of(Lineage.class);
+    private static final StoredCodec<Lineage> CODEC = StoredCodec.forNodes(Lineage.class);
 
     /** Its format, a version and a time, and three counts of zero in a byte each. */
     private static final byte[] EMPTY = CODEC.encode(new Lineage(0, 0, List.of(), List.of(), List.of()));

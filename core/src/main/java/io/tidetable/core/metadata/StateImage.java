@@ -61,7 +61,7 @@ record StateImage(
     /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
     private static final int[] LISTS_LACKING = {10, 8, 5, 4, 3, 2, 1, 0};
 
-    private static final StoredCodec<StateImage> CODEC = StoredCodec.of(StateImage.class);
+    private static final StoredCodec<StateImage> CODEC = StoredCodec.forNodes(StateImage.class);
 
     static StateImage of(ClusterState state) {
         return new StateImage(

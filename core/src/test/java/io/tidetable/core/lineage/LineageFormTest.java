@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LineageFormTest {
-    private static final StoredCodec<Lineage> CODEC = StoredCodec.of(Lineage.class);
+    private static final StoredCodec<Lineage> CODEC = StoredCodec.forNodes(Lineage.class);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 127, 300})

@@ -13,9 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** How the clients of one release write requests and read replies: as today's records, without the components added since. */
 final class Dialect {
-    /** That of {@link Release#OLDEST_CLIENT}. */
-    private static final Format OLDEST_SERVED = Format.V7;
-
     private static final Map<Format, Dialect> MADE = new ConcurrentHashMap<>();
 
     static final Dialect CURRENT = nearest(Format.CURRENT.number());
@@ -36,7 +33,7 @@ final class Dialect {
 
     /** Why such a client is not served, if it is not. */
     static Optional<String> objection(int wireVersion) {
-        if (wireVersion < OLDEST_SERVED.number())
+        if (wireVersion < Format.OLDEST_CLIENT.number())
             return Optional.of("this node runs Tidetable %s, which serves no client older than %s: upgrade the client"
                     .formatted(Release.CURRENT, Release.OLDEST_CLIENT));
         if (wireVersion > Format.CURRENT.number())

@@ -20,6 +20,9 @@ public enum Format {
     public static final Format OLDEST = V5;
     public static final Format CURRENT = V8;
 
+    /** That of the oldest client that the nodes serve. */
+    public static final Format OLDEST_CLIENT = V7;
+
     private final int number;
 
     Format(int number) {

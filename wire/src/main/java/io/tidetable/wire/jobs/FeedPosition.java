@@ -27,10 +27,7 @@ public record FeedPosition(
         @Since(Format.V7) int replaces,
         @Since(Format.V7) boolean unstarted,
         @Since(Format.V8) Relief relief) {
-    /** Clients read positions too, and take one in a format that they do not know for that of a copy which is being loaded. */
-    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class, Format.V7);
-
-    private static final StoredCodec<FeedPosition> RELIEF_CODEC = StoredCodec.of(FeedPosition.class);
+    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class);
 
     /** A full job takes no events, and so no deletes of a copy. If the table has fewer rows by now, the copy is loaded past the limit. */
     public enum Relief {
@@ -142,6 +139,6 @@ public record FeedPosition(
     }
 
     public byte[] encode() {
-        return (relief == Relief.NONE ? CODEC : RELIEF_CODEC).encode(this);
+        return CODEC.encode(this);
     }
 }

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /** A record of the control log. It takes effect only on the state of the version that it was made for. */
 public record Proposal(long baseVersion, long nonce, List<Decision> decisions) {
-    public static final StoredCodec<Proposal> CODEC = StoredCodec.of(Proposal.class);
+    public static final StoredCodec<Proposal> CODEC = StoredCodec.forNodes(Proposal.class);
 
     /** The input of its commit. It has one at most. */
     public List<Decision.Consumed> input() {

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** What a member of replica sets writes to its journal. */
 public sealed interface JournalRecord {
-    StoredCodec<JournalRecord> CODEC = StoredCodec.of(JournalRecord.class);
+    StoredCodec<JournalRecord> CODEC = StoredCodec.forNodes(JournalRecord.class);
 
     /** New segments. */
     @Tag(0xabc0)
