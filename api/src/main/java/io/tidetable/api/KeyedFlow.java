@@ -39,7 +39,9 @@ public interface KeyedFlow {
      * Lets a look-up in event time read a table that is a copy, or that a stage writes in the order of arrival. The record then sees the row as it is when the
      * watermark reaches the record, with any writes from after the record's time. Without this, a deploy refuses such a look-up.
      */
-    KeyedFlow allowingLaterWrites();
+    default KeyedFlow allowingLaterWrites() {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks allowingLaterWrites");
+    }
 
     /** Folds each record into its key's row. */
     Flow fold(String stage, Table table, Fold fold);

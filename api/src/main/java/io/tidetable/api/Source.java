@@ -17,7 +17,9 @@ public interface Source extends Schema, Flow {
      *
      * @return that field
      */
-    <F extends Field> F formerly(F field, String... names);
+    default <F extends Field> F formerly(F field, String... names) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks formerly");
+    }
 
     /**
      * Declares that a field has taken the place of others, whose values it cannot take because its type or meaning differs. An event
@@ -25,7 +27,9 @@ public interface Source extends Schema, Flow {
      *
      * @return that field
      */
-    <F extends Field> F replaces(F field, String... names);
+    default <F extends Field> F replaces(F field, String... names) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks replaces");
+    }
 
     /**
      * Declares that a Kafka record or a file may lack the field although it has names that the job does not know. The field then has its
@@ -33,10 +37,14 @@ public interface Source extends Schema, Flow {
      *
      * @return that field
      */
-    <F extends Field> F optional(F field);
+    default <F extends Field> F optional(F field) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks optional");
+    }
 
     /** Declares names that events may have and that the job does not need, such as those of fields that it has dropped. */
-    void ignores(String... names);
+    default void ignores(String... names) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks ignores");
+    }
 
     /**
      * Declares the source's clock, which the table {@code SOURCE_time} shows.

@@ -107,7 +107,9 @@ public interface Admin {
     void rollBack(Collection<Duty> dropped);
 
     /** Returns to the version that the last {@link #rollBack} left. It is refused if a deploy has come since. */
-    void undoRollBack(Collection<Duty> dropped);
+    default void undoRollBack(Collection<Duty> dropped) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks undoRollBack");
+    }
 
     /** A paused job refuses events as busy, reads no Kafka topic and fires no timer. Reads and updates go on. */
     void setPaused(boolean paused);

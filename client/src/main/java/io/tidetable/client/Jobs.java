@@ -34,7 +34,9 @@ public interface Jobs {
     void rollBack(String name, Collection<Duty> dropped);
 
     /** As {@link Admin#undoRollBack}, and returns once the job serves. */
-    void undoRollBack(String name, Collection<Duty> dropped);
+    default void undoRollBack(String name, Collection<Duty> dropped) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks undoRollBack");
+    }
 
     /** See {@link Admin#setPaused}. */
     void pause(String name);

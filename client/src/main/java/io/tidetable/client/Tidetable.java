@@ -172,7 +172,9 @@ public interface Tidetable extends Operator {
     void resumeErasure(long number, List<RowKey> rows);
 
     /** Lets an erasure end although that {@linkplain Erasure.Progress#undecided undecided} table keeps its rows. It needs the admin right. Blocks. */
-    void spareInErasure(long number, String table);
+    default void spareInErasure(long number, String table) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks spareInErasure");
+    }
 
     /**
      * At most {@code limit} committed records of an output. If there are none yet, it waits that long for one. A call that

@@ -190,6 +190,11 @@ public final class Update {
         return new Update(row, delete, edits, timed, null, place);
     }
 
+    /** Whether it adds to a field, so that applying it twice would count twice. */
+    public boolean adds() {
+        return edits.stream().anyMatch(edit -> edit.verb == Verb.ADD);
+    }
+
     public RowKey row() {
         return row;
     }

@@ -56,7 +56,8 @@ public final class StoredCodec<T> {
     public byte[] encode(T value) {
         Format format = oldestHolding(value);
         Codec<T> codec = codec(format);
-        ByteBuf out = Unpooled.wrappedBuffer(new byte[HEAD_BYTES + codec.size(value)]).clear();
+        ByteBuf out =
+                Unpooled.wrappedBuffer(new byte[HEAD_BYTES + codec.size(value)]).clear();
         codec.write(out.writeByte(NUMBERED).writeByte(format.number()), value);
         return out.array();
     }
