@@ -48,7 +48,9 @@ final class CopiesFirst {
 
     private boolean hasPassed(Feed copy, long epoch) {
         Futures.await(upstream.refresh());
-        Optional<FeedPosition.Origin> origin = FeedPosition.Origin.ofCopy(upstream.map(), copy);
+        var map = upstream.map();
+        Optional<FeedPosition.Origin> origin =
+                FeedPosition.Origin.ofCopy(map.cluster(), map.catalog().feeds(), copy);
         return FeedPosition.of(Futures.await(follower.stream(copy.source(), Feed.STREAM))
                         .state()
                         .bytes())

@@ -276,7 +276,9 @@ final class FeedPump implements AutoCloseable {
         Optional<String> misfit = FeedFit.misfit(feed, upstream.catalog(), task.catalog);
         if (misfit.isPresent()) throw new Stuck(misfit.get());
         return feed.fillsCopy()
-                ? FeedPosition.Origin.ofCopy(upstream, feed).orElseThrow()
+                ? FeedPosition.Origin.ofCopy(
+                                upstream.cluster(), upstream.catalog().feeds(), feed)
+                        .orElseThrow()
                 : FeedPosition.Origin.ofOutput(upstream.cluster(), feed);
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.wire.jobs;
 
-import io.tidetable.wire.Reply;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.Since;
@@ -48,12 +47,10 @@ public record FeedPosition(
             return new Origin(cluster, 0, feed.since());
         }
 
-        /** Empty if the job with that map does not publish the table. */
-        public static Optional<Origin> ofCopy(Reply.ClusterMap upstream, Feed feed) {
-            return upstream.catalog()
-                    .feeds()
-                    .publication(feed.upstream())
-                    .map(published -> new Origin(upstream.cluster(), published.since(), feed.since()));
+        /** Empty if the job with that id and those feeds does not publish the table. */
+        public static Optional<Origin> ofCopy(long cluster, Feeds upstream, Feed feed) {
+            return upstream.publication(feed.upstream())
+                    .map(published -> new Origin(cluster, published.since(), feed.since()));
         }
 
         /** Whether the feed can go on from a position with that origin. An output's records are packed anew for other fields, but a copy must be loaded again. */

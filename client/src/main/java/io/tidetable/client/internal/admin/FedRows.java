@@ -43,7 +43,9 @@ final class FedRows {
             return false;
         }
         Futures.await(upstream.refresh());
-        Optional<FeedPosition.Origin> current = FeedPosition.Origin.ofCopy(upstream.map(), feed);
+        var map = upstream.map();
+        Optional<FeedPosition.Origin> current =
+                FeedPosition.Origin.ofCopy(map.cluster(), map.catalog().feeds(), feed);
         return current.isPresent()
                 && current.equals(follower.withSnapshot(snapshot -> snapshot.positionOf(feed))
                         .map(FeedPosition::origin));
