@@ -8,10 +8,12 @@ Each argument has the same form: two runs that give the cluster the same input, 
 **The case.** Events wait, unacknowledged, in a paused producer, or at a node that is paused or still starting. Reads lack them, and are not marked stale.
 
 **The two runs.** In the first, a client's machine freezes just before the program gives its producer an event. In the second, it freezes just after, before a byte has left. Every member sees the same bytes at the same times in both.
-The same holds for a post in the socket of a frozen node, and for a client that has never connected. Only the second run lacks an event, so a read is marked in both runs or in neither.
+The first run has a healthy cluster and no waiting input, so its reads must be fresh: a stale mark would have every plain Redis read refused. The second run would need the mark. No program gives both answers.
+The same holds for a client that has never connected, and for a post in the socket of a node that is frozen or still starting.
 
-**Why not mark both.** The client that has never connected may exist at any time, so every read would be marked for ever. Marking only while a *known* producer or node is silent would not make the claim true, and has a price:
-one closed laptop, or one of 300 machines away, would have all plain Redis reads refused. The brief asks for fresh reads from a healthy system, and a frozen client is no fault of the system.
+**What the independent check objected.** A stale mark is never false, so a cluster could mark reads whenever a *known* producer or node is silent. That is true, and leaving those reads unmarked is a choice.
+Marking them would not close the case, since the client that never connected stays unknown. And it would have no end: a silent machine may wake with a post in its socket at any time, so one closed laptop, or one of 300 machines away, would keep all reads stale.
+So freshness has to be counted from some point inside the cluster, and the first moment at which a running member knows of the event is the earliest such point.
 
 Where a member has evidence, it already marks: a producer that was last known to be behind, or whose node was lost. Nothing is lost either way, since the event has no acknowledgement.
 
@@ -23,10 +25,20 @@ Where a member has evidence, it already marks: a producer that was last known to
 
 **It lies beyond two failures,** since three disks have lost synced data.
 
-**Nor can it be noticed.** In the first run, update U is acknowledged, two disks are emptied, and the third is put back to the moment before U. In the second run, U is never sent, and two disks are emptied.
+**The disks cannot show it.** In the first run, update U is acknowledged, two disks are emptied, and the third is put back to the moment before U. In the second run, U is never sent, and two disks are emptied.
 All disks and the control log hold the same bytes in both. The second run is within P1, so the cluster must go on, and so it goes on in the first.
-Only a fourth copy of each acknowledgement could tell the runs apart, and a fourth lost disk would bring the case back.
+
+We first wrote that nothing could notice the loss. The independent check refuted that: the client holds the acknowledgement, and a node that passed the update on may still run. Either would be a fourth copy, which P1 does not keep. The case leaves the list because it needs three failures.
 
 A second sync before each acknowledgement would reveal one form, a flipped bit in the last write. It would double the disk's share of every update's latency, and leave the old copy and the cut file unnoticed, so it was not built.
 
 **The definition** is under [P1](../docs/guarantees.md#p1-saved). **The test** is `JournalTest.oneWhoseLastRecordIsDamagedKeepsThoseBeforeIt`.
+
+## The other cases
+
+| case | argument |
+| --- | --- |
+| A part of a file under a new path, a reordered copy, or a replacement that begins with the old bytes | [When two files are the same](when-two-files-are-the-same.md) |
+| A stream in the wrong time zone | [Kafka's timestamps and lateness](kafka-timestamps-and-lateness.md) |
+| A retry under a key without a time, after `key-lifetime` | [The life of a key](life-of-a-key.md) |
+| A field that the job has declared optional, and that producers rename | [Declared field names](declared-field-names.md) |

@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -13,16 +14,22 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,6 +112,29 @@ class LayeringTest {
                 .orShould()
                 .callMethod(Math.class, "random")
                 .check(PRODUCT);
+    }
+
+    /** The compiler inlines the prefixes, so only the sources show their uses. EXPIRY_PREFIX names a stage. */
+    @Test
+    void onlyTheKindsTakeTheNamesOfTablesSourcesAndStreamsApart() throws IOException {
+        String prefix = "((Catalog|Outputs|Feed|Restoring|\\w+Kind(\\.\\w+)?)\\.(?!EXPIRY)\\w*(PREFIX|INFIX)"
+                + "|\"(import|retry|output|feed|replaced|undecoded|:held):)";
+        Pattern parsing = Pattern.compile("(startsWith|[iI]ndexOf)\\(\\s*" + prefix + "|contains\\(\\s*" + prefix
+                + "\"?\\)|" + prefix + "\\.length");
+        List<Path> sources = PRODUCT.stream()
+                .filter(type -> type.isTopLevelClass() && !type.getPackageName().equals("io.tidetable.wire.kind"))
+                .map(type -> Path.of(
+                        "..",
+                        type.getName().split("\\.")[2],
+                        "src/main/java",
+                        type.getName().replace('.', '/') + ".java"))
+                .filter(Files::exists)
+                .toList();
+        assertThat(sources).hasSizeGreaterThan(1000);
+        for (Path source : sources)
+            assertThat(parsing.matcher(Files.readString(source)).results().map(MatchResult::group))
+                    .as(source.toString())
+                    .isEmpty();
     }
 
     @Test

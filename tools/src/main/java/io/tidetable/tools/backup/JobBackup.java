@@ -69,7 +69,7 @@ public record JobBackup(String name, JobResources resources, BackupStore folder,
         return catalog().sources().stream()
                 .map(Catalog.Source::name)
                 .filter(Outputs::isLog)
-                .map(name -> name.substring(Outputs.PREFIX.length()))
+                .map(Outputs::nameOf)
                 .toList();
     }
 
