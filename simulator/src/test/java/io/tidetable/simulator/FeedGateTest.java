@@ -46,6 +46,8 @@ class FeedGateTest extends Script {
     private static final int EMPTY = 11;
     private static final int WITH_AUDITS = 13;
 
+    private static final int TIMER_SECONDS = 30;
+
     private int updates;
 
     FeedGateTest() {
@@ -328,6 +330,54 @@ class FeedGateTest extends Script {
         assertThat(has("missed", "eve"))
                 .as("the play and the timer found the new row")
                 .isFalse();
+    }
+
+    @Test
+    void aResumedFollowerWithoutRoomToCatchUpFiresItsTimersAndTakesDeletes() {
+        load();
+        useUpTheMemory();
+        answer(leader(), new AdminRequest.Pause(0, true));
+        answer(leader(), new AdminRequest.Pause(0, false));
+        world.timeline.runFor(2 * Timeline.SECOND);
+        assertThat(answer(follower(), batch(MEMBERS, true, "eve", 1))).isInstanceOf(Reply.Refused.class);
+
+        assertThat(erase("notes", "ann")).isInstanceOf(Reply.Saved.class);
+        assertThat(has("missed", "stranger")).isFalse();
+        world.timeline.runFor(TIMER_SECONDS * Timeline.SECOND);
+        assertThat(has("missed", "stranger")).isTrue();
+
+        setPressure(0);
+        assertThat(update("checks", "eve")).isInstanceOf(Reply.Saved.class);
+        world.timeline.runFor(2 * Timeline.SECOND);
+        assertThat(has("missed", "eve")).as("with room, timers wait again").isFalse();
+    }
+
+    @Test
+    void aFullFollowerFiresNoTimerOnPartOfACopy() {
+        load();
+        feed(MEMBERS, false, "bob", 1);
+        useUpTheMemory();
+        world.timeline.runFor(TIMER_SECONDS * Timeline.SECOND);
+
+        assertThat(has("missed", "stranger")).isFalse();
+        assertThat(erase("notes", "ann")).isInstanceOf(Reply.Refused.class);
+    }
+
+    /** Sets a timer for the stranger first. */
+    private void useUpTheMemory() {
+        Ledger.Key key = key("checks", "stranger");
+        var edit = new RowUpdate.Edit(0, false, Ledger.varint(2 * (state.committedMillis() + TIMER_SECONDS * 1000)));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(key.table(), key.bytes(), false, List.of(edit)));
+        assertThat(answer(
+                        owner(partition(key)), new Request.Update(0, 0, 7, ++updates, Request.Update.CALLER_KEY, body)))
+                .isInstanceOf(Reply.Saved.class);
+        setPressure(1);
+        setPressure(1.2);
+    }
+
+    private void setPressure(double pressure) {
+        world.servers.forEach(server -> server.handicaps.memoryPressure = pressure);
+        world.timeline.runFor(4 * Timeline.SECOND);
     }
 
     @Test

@@ -37,9 +37,9 @@ public final class GatedTables {
     }
 
     /** Only the job's code shows where its changes lead, so all watched tables count until this node has loaded that code. */
-    void follow(FeedGate gate, ClusterState state) {
+    void follow(FeedGate gate, boolean hasRoomForFeeds, ClusterState state) {
         version = state.version();
-        if (!gate.lacksCopy()) gated = _ -> false;
+        if (!gate.lacksCopy() || !gate.holdsOwnWork(hasRoomForFeeds)) gated = _ -> false;
         else
             gated = programs.ready()
                     ? programs.current().tablesThatLookUpCopies()::contains

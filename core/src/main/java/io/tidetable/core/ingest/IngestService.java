@@ -337,7 +337,7 @@ public final class IngestService {
                         .forEach(stream -> stream.abandon("the producer hung up"));
             lag.follow();
         }
-        gatedTables.follow(gate, state);
+        gatedTables.follow(gate, full.isEmpty(), state);
         answer();
         reporter.reconcile();
     }

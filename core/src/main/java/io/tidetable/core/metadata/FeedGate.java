@@ -27,9 +27,11 @@ import java.util.function.Predicate;
  * @param silent the streams of the copies whose changes the job does not take
  * @param starting the streams of new feeds of outputs. They may note where they start, by a batch without records.
  * @param lacksCopy whether a copy is among the feeds that have a part
+ * @param whole whether every feed has whole upstream epochs, so that the gate waits at most for old copies to catch up
  */
-public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<StreamId> starting, boolean lacksCopy) {
-    public static final FeedGate OPEN = new FeedGate(List.of(), List.of(), List.of(), false);
+public record FeedGate(
+        List<StreamId> awaited, List<StreamId> silent, List<StreamId> starting, boolean lacksCopy, boolean whole) {
+    public static final FeedGate OPEN = new FeedGate(List.of(), List.of(), List.of(), false, true);
 
     public static FeedGate of(ClusterState state) {
         Catalog catalog = state.job().catalog();
@@ -46,7 +48,8 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<Strea
                 streamsOf(partial, isAwaited, catalog),
                 streamsOf(feeds, isSilent, catalog),
                 streamsOf(feeds, feed -> !feed.fillsCopy() && positionOf(feed, catalog, state).length == 0, catalog),
-                partial.getFirst().fillsCopy());
+                partial.getFirst().fillsCopy(),
+                partial.stream().allMatch(feed -> FeedPosition.isWhole(feed, positionOf(feed, catalog, state))));
     }
 
     /** For the next epoch. */
@@ -120,6 +123,14 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<Strea
 
     public boolean isClosed() {
         return !awaited.isEmpty();
+    }
+
+    /**
+     * Whether timers, and updates that look a copy up, must wait. A job without room for records cannot catch up, and only that work
+     * can free its memory. So it goes on with its whole copies as they are, as a full job does that was never paused.
+     */
+    public boolean holdsOwnWork(boolean hasRoomForFeeds) {
+        return isClosed() && (hasRoomForFeeds || !whole);
     }
 
     /** Whether the stream may commit anything, if only a position. */

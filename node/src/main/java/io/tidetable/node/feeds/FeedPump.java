@@ -19,6 +19,7 @@ import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import io.tidetable.wire.jobs.Lapse;
+import io.tidetable.wire.names.FormerName;
 import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -183,12 +184,12 @@ final class FeedPump implements AutoCloseable {
             long unfinished = feed.fillsCopy() ? lastUnfinishedEpoch(upstream, page) : 0;
             epochs.unfinishedThrough(unfinished);
             List<Lapse> lapses = OutputFields.lapses(map.catalog(), feed);
+            var repacker = new Repacker(feed, OutputFields.all(map.catalog(), feed.output()), stream.source());
             int good = (int) page.records().stream()
-                    .takeWhile(record -> lapseOf(record, lapses).isEmpty())
+                    .takeWhile(record -> lapseOf(record, lapses).isEmpty()
+                            && repacker.replacedIn(record.fields().packed()).isEmpty())
                     .count();
-            epochs.add(
-                    page.first(good),
-                    new Repacker(feed, OutputFields.all(map.catalog(), feed.output()), stream.source())::ofRecord);
+            epochs.add(page.first(good), repacker::ofRecord);
             for (WholeEpochs.Cut cut : epochs.takeBatches()) at = send(cut, at, stream);
             if (lacksLevel(at) && at.whole() && epochs.takenThrough() >= levelEpoch) {
                 at = at.level(task.catalog.feeds());
@@ -197,8 +198,9 @@ final class FeedPump implements AutoCloseable {
             if (good < page.records().size() || (page.backlog() == 0 && epochs.isEmpty()))
                 requireGiven(map.catalog(), stream);
             if (good < page.records().size()) {
-                OutputCursor after =
-                        skip(lapseOf(page.records().get(good), lapses).orElseThrow(), stream);
+                OutputRecord bad = page.records().get(good);
+                stream.awaitCommits();
+                OutputCursor after = skip(lapseOf(bad, lapses).orElseThrow(() -> onlyReplaced(bad, repacker)), stream);
                 at = send(new WholeEpochs.Cut(List.of(), after, true), at, stream);
                 epochs = new WholeEpochs(after, FeedStream::fills);
                 continue;
@@ -243,9 +245,17 @@ final class FeedPump implements AutoCloseable {
         throw new Stuck(withdrawal.get());
     }
 
+    private Stuck onlyReplaced(OutputRecord record, Repacker repacker) {
+        FormerName old = repacker.replacedIn(record.fields().packed()).orElseThrow();
+        return new Stuck(
+                ("its next records are older than field '%s', and have only '%s', which this job no longer reads. Deploy a job"
+                                + " that reads both until the feed has caught up. To apply them without that value, deploy a job that does not"
+                                + " replace it, with --drop field:%s.%2$s")
+                        .formatted(old.successor(), old.name(), feed.source()));
+    }
+
     /** Where the feed goes on after a lapse that has ended, if the operator has accepted the loss. */
     private OutputCursor skip(Lapse lapse, FeedStream stream) {
-        stream.awaitCommits();
         requireSkip(
                 "the records of epochs %d to %d lack %s"
                         .formatted(lapse.fromEpoch(), lapse.untilEpoch() - 1, lapse.fields()),

@@ -9,9 +9,12 @@ import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.Varint;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.names.FormerName;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an upstream's packed records or rows into events of the follower's source, field by field and by name. One thread at a time. */
@@ -25,8 +28,14 @@ public final class Repacker {
     /** For each of the source's fields, the upstream's number of it. */
     private final int[] origins;
 
+    /** The follower's replaced names that the upstream has had for longer than any name of their successors. */
+    private final List<Replaced> replaced;
+
     private final int[] starts;
     private final ByteArrayOutputStream event = new ByteArrayOutputStream();
+
+    /** A record has the name alone if it packs more fields than {@code origin}, and no more than {@code successorOrigin}. */
+    private record Replaced(FormerName name, int origin, int successorOrigin) {}
 
     /** @param from the fields of the upstream's output, or of its table */
     public Repacker(Feed feed, List<Catalog.Field> from, Schema source) {
@@ -48,7 +57,45 @@ public final class Repacker {
                     && from.get(origin).type() == former.type()
                     && former.choices().containsAll(from.get(origin).choices())) origins[pair.dropped()] = origin;
         }
+        replaced = source.dropped().declared().replaced().stream()
+                .map(pair -> new Replaced(pair, names.indexOf(pair.name()), firstOrigin(source, pair.successor())))
+                .filter(each -> each.origin != ABSENT && each.origin < each.successorOrigin)
+                .toList();
         starts = new int[from.size() + 1];
+    }
+
+    /** The upstream's first field that gives a value to the source's field of that name. */
+    private int firstOrigin(Schema source, String name) {
+        int field = source.field(name);
+        IntStream former = source.dropped().renamed().stream()
+                .filter(pair -> pair.successor() == field)
+                .mapToInt(Rename::dropped);
+        return IntStream.concat(IntStream.of(field), former)
+                .map(each -> origins[each])
+                .filter(origin -> origin != ABSENT)
+                .min()
+                .orElse(ABSENT);
+    }
+
+    /**
+     * The replaced name that the record has without its successor, if any. The follower must not take such a record. An output's
+     * record packs just the fields that the output had when the record was made, so a successor that is 0 is not taken for missing.
+     */
+    public Optional<FormerName> replacedIn(byte[] record) {
+        if (replaced.isEmpty()) return Optional.empty();
+        int width = widthOf(record);
+        return replaced.stream()
+                .filter(each -> each.origin < width && width <= each.successorOrigin)
+                .map(Replaced::name)
+                .findFirst();
+    }
+
+    private int widthOf(byte[] record) {
+        var in = new PackedReader(record, 0, record.length);
+        int width = 0;
+        while (width < from.size() && in.hasMore())
+            in.skipValue(from.get(width++).type());
+        return width;
     }
 
     public byte[] ofRecord(byte[] record) {

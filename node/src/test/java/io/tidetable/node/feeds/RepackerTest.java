@@ -9,6 +9,7 @@ import io.tidetable.wire.FieldType;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.names.FormerName;
 import io.tidetable.wire.names.SourceNames;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,8 @@ class RepackerTest {
     private static final Catalog.Field KEY = field("key", FieldType.STRING);
     private static final Catalog.Field EXISTS = field(Feeds.EXISTS, FieldType.BOOLEAN);
     private static final Catalog.Field SCORE = field("score", FieldType.DOUBLE);
+    private static final Catalog.Field CENTS = field("cents", FieldType.INTEGER);
+    private static final Catalog.Field DOLLARS = field("dollars", FieldType.INTEGER);
     private static final Schema TABLE = new Schema(
             "t", 1, List.of(field("dropped", FieldType.STRING), field("kind", FieldType.CHOICE, "a", "b"), SCORE));
     private static final Schema SOURCE = new Schema(
@@ -56,6 +59,36 @@ class RepackerTest {
         byte[] fromBeforeAmount = Row.of(output, List.of(5L)).packed();
         assertThat(new Row(follower, renaming.ofRecord(fromBeforeAmount)).values())
                 .containsExactly(5L, 0L);
+    }
+
+    @Test
+    void onlyARecordFromBetweenAReplacedFieldAndItsSuccessorIsRefused() {
+        var output = new Schema("o", 0, List.of(KEY, CENTS, DOLLARS));
+        var pair = new FormerName("cents", FormerName.Fate.REPLACED, "dollars");
+        // This follower has never declared the replaced field.
+        var follower = new Schema("o", 0, List.of(KEY, DOLLARS)).with(declaring(List.of(), pair));
+        var replacing = new Repacker(new Feed("o", "", List.of("dollars", "key"), 1), output.fields(), follower);
+
+        assertThat(replacing.replacedIn(new byte[] {1, 'k'})).isEmpty();
+        assertThat(replacing.replacedIn(new byte[] {1, 'k', 10})).contains(pair);
+        assertThat(replacing.replacedIn(new byte[] {1, 'k', 0})).contains(pair);
+        assertThat(replacing.replacedIn(new byte[] {1, 'k', 10, 0})).isEmpty();
+    }
+
+    @Test
+    void aFormerNameOfTheSuccessorWillDo() {
+        var output = new Schema("o", 0, List.of(CENTS, field("usd", FieldType.INTEGER), DOLLARS));
+        var pair = new FormerName("cents", FormerName.Fate.REPLACED, "dollars");
+        var follower = output.with(declaring(List.of(new Rename(1, 2)), pair));
+        var replacing = new Repacker(new Feed("o", "", List.of("dollars"), 1), output.fields(), follower);
+
+        assertThat(replacing.replacedIn(new byte[] {10})).contains(pair);
+        assertThat(replacing.replacedIn(new byte[] {10, 0})).isEmpty();
+    }
+
+    private static Schema.Dropped declaring(List<Rename> renamed, FormerName replaced) {
+        return new Schema.Dropped(
+                Set.of(), List.of(), List.of(), new SourceNames(List.of(replaced), List.of()), renamed, List.of());
     }
 
     private static Catalog.Field field(String name, FieldType type, String... choices) {

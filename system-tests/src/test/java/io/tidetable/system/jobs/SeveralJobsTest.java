@@ -250,7 +250,9 @@ class SeveralJobsTest {
                     assertThat(limited.jobs().list())
                             .extracting(listed -> listed.name() + " " + listed.state())
                             .containsExactly(job + " running");
-                    assertThat(limited.job("blue").map().catalog().toString()).doesNotContain("sum", "amount");
+                    // The catalog has a component "resumption" of its own.
+                    assertThat(limited.job("blue").map().catalog().toString().replace("resumption=", ""))
+                            .doesNotContain("sum", "amount");
                 }
             });
         }
@@ -371,7 +373,10 @@ class SeveralJobsTest {
         teams.run("job", "remove", "red").json();
         assertThat(teams.processesOf("red")).isEmpty();
 
-        teams.run("restore", folder.resolve("backup"), "--shared", "--job", "red")
+        assertThat(teams.run("restore", folder.resolve("backup"), "--shared", "--job", "red")
+                        .error())
+                .contains("--accept-repeats blue");
+        teams.run("restore", folder.resolve("backup"), "--shared", "--job", "red", "--accept-repeats", "blue")
                 .json();
 
         assertThat(client.session().get("red", "ahead").row()).hasToString("{\"sum\":5}");

@@ -73,6 +73,7 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                         new Repacker(feed, OutputFields.all(given, feed.output()), follower.source(feed.source()));
                 for (OutputRecord record : page.records()) {
                     if (record.epoch() > epoch) break;
+                    whole &= repacker.replacedIn(record.fields().packed()).isEmpty();
                     byte[] event = repacker.ofRecord(record.fields().packed());
                     out.writeInt(event.length);
                     out.write(event);

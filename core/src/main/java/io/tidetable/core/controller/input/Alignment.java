@@ -34,6 +34,7 @@ final class Alignment {
     private List<StreamHash> only = List.of();
 
     private boolean needsRelief;
+    private boolean full;
 
     /** Call before each tick. The clocks stand still while the gate is closed, so only the feeds that it awaits can free what waits. */
     void follow(FeedGate gate, Catalog catalog) {
@@ -67,12 +68,17 @@ final class Alignment {
 
     /** Call with the answers to each tick. Returns whether memory lets its epoch take the input that they offer. */
     boolean takesInput(Collection<ToController.Report> reports) {
-        boolean full = reports.stream().anyMatch(report -> report.memory().full());
+        full = reports.stream().anyMatch(report -> report.memory().full());
         needsRelief = full
                 && reports.stream()
                         .allMatch(report ->
                                 !report.memory().full() || report.memory().takesSlowStreams());
         return !full || (needsRelief && !only.isEmpty());
+    }
+
+    /** Whether the last answers leave room for the slowest streams, if only past the limit. */
+    boolean hasRoomForSlowest() {
+        return !full || needsRelief;
     }
 
     void committed(Collection<ToController.Prepared> reports) {

@@ -99,8 +99,11 @@ public final class InputAdmission {
         Predicate<ToController.Range> takes = range -> !FeedGate.isOutdated(range.stream(), range.state(), state)
                 && (gate.passesRecords(range.stream())
                         || (range.events() == 0 && (!range.stream().isFeed() || gate.passes(range.stream()))));
-        ShuffleBudgets.Plan plan =
-                shuffleBudgets.open(reports, hasRoom ? takes : takes.and(pastTheLimit(reports)), nowNanos);
+        ShuffleBudgets.Plan plan = shuffleBudgets.open(
+                reports,
+                hasRoom ? takes : takes.and(pastTheLimit(reports)),
+                gate.holdsOwnWork(alignment.hasRoomForSlowest()),
+                nowNanos);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;
         manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
         behind = BehindStreams.of(reports.byMember().values(), catalog);

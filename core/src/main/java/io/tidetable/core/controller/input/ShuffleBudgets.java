@@ -4,7 +4,6 @@ import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
-import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.core.metadata.decision.StreamId;
@@ -112,10 +111,13 @@ final class ShuffleBudgets {
         postponed = null;
     }
 
-    /** @param takes the offered ranges that the cluster has room for */
-    Plan open(Reports reports, Predicate<ToController.Range> takes, long nowNanos) {
+    /**
+     * @param takes the offered ranges that the cluster has room for
+     * @param awaitsFeeds whether what has fallen due must wait for a feed
+     */
+    Plan open(Reports reports, Predicate<ToController.Range> takes, boolean awaitsFeeds, long nowNanos) {
         Plan plan = choose(reports, takes, nowNanos);
-        leftDueWork = postponed != null || FeedGate.of(state).isClosed();
+        leftDueWork = postponed != null || awaitsFeeds;
         return leftDueWork ? new Plan(plan.shuffleBudget.withoutDueWork(), plan.admissible) : plan;
     }
 
