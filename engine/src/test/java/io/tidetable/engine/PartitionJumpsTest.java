@@ -464,14 +464,66 @@ class PartitionJumpsTest {
     }
 
     @Test
-    void aPartitionThatStaysInAWrongZoneGoesByItsTimestamps() {
+    void aPartitionThatStaysInAWrongZoneGoesByItsTimestampsAfterAQuarterOfAnHour() {
         readStamped(NOON, NOON).commit();
-        for (int minute = 1; minute <= 10; minute++) {
+        for (int minute = 1; minute <= 20; minute++) {
             readStamped(NOON + minute * MINUTE, NOON + minute * MINUTE + 6 * HOUR);
-            assertThat(watermarkAfter(20)).isEqualTo(NOON + minute * MINUTE - LATENESS);
+            assertThat(watermarkAfter(20)).isEqualTo(NOON + (minute < 15 ? 0 : minute) * MINUTE - LATENESS);
         }
-        readStamped(NOON + 11 * MINUTE, NOON + 11 * MINUTE).commit();
+        readStamped(NOON + 21 * MINUTE, NOON + 21 * MINUTE).commit();
         assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
+    }
+
+    /** The right events reach Kafka after a delay, so the wrong dates' timestamps would make them late. */
+    @ParameterizedTest
+    @CsvSource({"2, 360, 1, 0", "2, 360, 1, 20", "2, 5, 1, 20", "2, 360, 40, 20", "45, 360, 1, 20"})
+    void datesAfterTheirTimestampsMoveNothingBetweenRightOnes(int delay, int lead, int count, int silentSeconds) {
+        for (long at = NOON; at < NOON + 30 * MINUTE; at += 3 * MINUTE) {
+            long timestamp = at + delay * MINUTE;
+            readStamped(timestamp, at);
+            watermarkAfter(20);
+            long[] wrong = new long[count];
+            Arrays.fill(wrong, timestamp + lead * MINUTE);
+            readStamped(timestamp, wrong).commit();
+            assertThat(watermarkAfter(silentSeconds)).isEqualTo(at - LATENESS);
+        }
+    }
+
+    /** The timestamps' clock is behind that of the right events. One sender's clock is wrong in both date and timestamp. */
+    @ParameterizedTest
+    @CsvSource({"3, 6", "40000, 6", "1200000, 6", "3, -24", "40000, -24", "1200000, -24"})
+    void rightDatesAfterTheirTimestampsOutweighAWrongOne(long skewMillis, int wrongHours) {
+        long at = NOON;
+        for (int read = 0; read < 40; read++) {
+            List<byte[]> records = new ArrayList<>();
+            for (int i = 0; i < 60; i++) {
+                at += 1000;
+                records.add(stamped(at - skewMillis, at));
+                long wrong = at + wrongHours * HOUR;
+                if (i == 30) records.add(stamped(Math.max(wrong, at - skewMillis), wrong));
+            }
+            rig.sendBatch("events", "only", BatchKind.KAFKA_RECORDS, Packing.batch(records));
+            assertThat(watermarkAfter(1)).isLessThanOrEqualTo(at - LATENESS);
+        }
+        assertThat(watermarkAfter(30)).isBetween(at - skewMillis - LATENESS, at - LATENESS);
+    }
+
+    @Test
+    void andShowThatThePartitionHasReturnedFromIt() {
+        readStamped(NOON, NOON);
+        watermarkAfter(20);
+        readStamped(NOON + 6 * HOUR, NOON + 6 * HOUR).commit();
+        readStamped(NOON, NOON + MINUTE);
+        assertThat(watermarkAfter(30)).isEqualTo(NOON - LATENESS);
+    }
+
+    @Test
+    void aPartitionWithOnlySuchDatesHoldsNoOtherBack() {
+        for (int second = 0; second < 20; second++) {
+            readStamped(NOON, NOON + 6 * HOUR);
+            read("right", NOON + second * 1000).commit();
+        }
+        assertThat(watermarkAfter(0)).isEqualTo(NOON + 19_000 - LATENESS);
     }
 
     @Test
@@ -494,10 +546,13 @@ class PartitionJumpsTest {
     }
 
     private Rig readStamped(long timestamp, long... times) {
-        List<byte[]> records = LongStream.of(times)
-                .mapToObj(at -> Packed.concat(KafkaEntry.stamp(timestamp), KafkaEntry.EVENT.of(Packing.pack("a", at))))
-                .toList();
+        List<byte[]> records =
+                LongStream.of(times).mapToObj(at -> stamped(timestamp, at)).toList();
         return rig.sendBatch("events", "only", BatchKind.KAFKA_RECORDS, Packing.batch(records));
+    }
+
+    private static byte[] stamped(long timestamp, long at) {
+        return Packed.concat(KafkaEntry.stamp(timestamp), KafkaEntry.EVENT.of(Packing.pack("a", at)));
     }
 
     private EpochRun.StreamHash hashOf(String partition) {
@@ -514,6 +569,7 @@ class PartitionJumpsTest {
 
     private long watermarkAfter(int seconds) {
         for (int epoch = 0; epoch < seconds; epoch++) rig.commit();
-        return (long) rig.read("events_time", "now").getFirst();
+        var row = rig.read("events_time", "now");
+        return row == null ? 0 : (long) row.getFirst();
     }
 }

@@ -7,6 +7,7 @@ import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.spill.Block;
+import io.tidetable.engine.flow.FutureDates;
 import io.tidetable.engine.guard.Watchdog;
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.input.RecordedInput;
@@ -46,6 +47,8 @@ public final class CompiledProgram implements Program {
 
     /** The batch time of the last epoch that this has begun, or 0. */
     volatile long lastTimeMillis;
+
+    final FutureDates futureDates = new FutureDates();
 
     final ExpiryRules expiry;
     private final IdleScratch idleScratch = new IdleScratch();

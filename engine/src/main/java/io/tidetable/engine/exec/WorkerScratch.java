@@ -26,8 +26,8 @@ final class WorkerScratch {
         DeadLetters letters = new DeadLetters(plan);
         activity = new Activity(plan);
         hotKeys = new HotKeys(plan.tables().size());
-        shuffle = new Shuffle(
-                plan, program.partitions, letters, activity, new StreamProgress(plan, () -> program.lastTimeMillis));
+        var progress = new StreamProgress(plan, () -> program.lastTimeMillis, program.futureDates);
+        shuffle = new Shuffle(plan, program.partitions, letters, activity, progress);
         reader = new ReadTask(plan, program.partitions, shuffle, letters, activity);
         gatherer = new Gatherer(plan, shuffle.order, letters, hotKeys, activity);
         foldExecutor = new FoldExecutor(program, shuffle, letters, hotKeys, activity);

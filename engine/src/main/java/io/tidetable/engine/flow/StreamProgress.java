@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -32,7 +33,8 @@ import java.util.stream.LongStream;
  * any is, and offers newer ones, which the clock takes if they turn out to be past too. The last epoch's batch time and this
  * machine's calendar only help to choose those. If they are wrong, the clock may wait for the next events, but never runs ahead.
  *
- * <p>For a Kafka record, the future begins at the record's own timestamp, however late the record is read.
+ * <p>A Kafka record's timestamp also shows that its date is {@linkplain FutureDates in the future}, however late the record is read. Such
+ * a date still takes part in finding the jumps and leaps among its neighbours. It is lowered or left out only as times are reported.
  */
 public final class StreamProgress {
     public static final byte[] CLOCK_KEY = SourceWatermark.KEY.getBytes(StandardCharsets.UTF_8);
@@ -61,10 +63,16 @@ public final class StreamProgress {
     /** The timestamp of the Kafka record that is being read. */
     private long present = KafkaEntry.NO_STAMP;
 
-    /** For each of the times that lies after its record's timestamp: its place, and that timestamp. */
-    private final Longs future = new Longs();
+    /** One for each of the times, up to the last that has a timestamp. */
+    private final Longs timestamps = new Longs();
 
-    public StreamProgress(Plan plan, LongSupplier lastTimeMillis) {
+    private final FutureDates futureDates;
+
+    /** As {@link FutureDates#standIns} has them, for the task that is being reported. */
+    private Map<Long, Long> standIns = Map.of();
+
+    public StreamProgress(Plan plan, LongSupplier lastTimeMillis, FutureDates futureDates) {
+        this.futureDates = futureDates;
         this.plan = plan;
         this.lastTimeMillis = lastTimeMillis;
         clocks = plan.timing().clocks();
@@ -88,8 +96,15 @@ public final class StreamProgress {
 
     void saw(int clock, long time) {
         this.clock = clock;
-        if (time > present) future.addPair(times.size(), Math.max(0, present));
+        if (present != KafkaEntry.NO_STAMP) {
+            padTimestamps();
+            timestamps.add(Math.max(0, present));
+        }
         times.add(Math.max(0, time));
+    }
+
+    private void padTimestamps() {
+        while (timestamps.size() < times.size()) timestamps.add(KafkaEntry.NO_STAMP);
     }
 
     int count() {
@@ -98,7 +113,7 @@ public final class StreamProgress {
 
     void keepFirst(int count) {
         times.truncate(count);
-        while (!future.isEmpty() && future.get(future.size() - 2) >= count) future.truncate(future.size() - 2);
+        timestamps.truncate(Math.min(count, timestamps.size()));
     }
 
     /** The times that have been seen since the last batch ended. */
@@ -112,7 +127,6 @@ public final class StreamProgress {
     public void report(Program.Input input, Shuffle shuffle) {
         present = KafkaEntry.NO_STAMP;
         if (clock == NO_CLOCK) return;
-        if (!future.isEmpty()) dropFuture();
         Timing.Clock own = clocks.get(clock);
         Plan.Stage stage = plan.stages().get(own.stageOf(SourceWatermark.Report.PROGRESS));
         // Kafka's backlog is always known, and resent dead letters are no stream that goes on.
@@ -122,6 +136,11 @@ public final class StreamProgress {
         long stream = EpochRun.StreamHash.hash(input.stream());
         long latenessMillis = own.row().latenessMillis();
         long jumpMillis = Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS);
+        if (!timestamps.isEmpty()) {
+            padTimestamps();
+            standIns = futureDates.standIns(
+                    EpochRun.StreamHash.of(input.source(), input.stream()), times, timestamps, latenessMillis);
+        }
         LongConsumer progress = number -> shuffle.send(stage, fill(report, stream, number));
         if (input.kind() == BatchKind.KAFKA_RECORDS && own.row().waits())
             reportRuns(progress, latenessMillis, jumpMillis);
@@ -132,23 +151,31 @@ public final class StreamProgress {
         ended = 0;
         times.trim();
         times.truncate(0);
+        timestamps.trim();
+        timestamps.truncate(0);
+        standIns = Map.of();
     }
 
-    /** Leaves out the times that lie after their records' timestamps. If all do, the timestamps stand in for them. */
-    private void dropFuture() {
-        boolean all = future.size() == 2 * times.size();
-        int kept = 0;
-        for (int place = 0, next = 0; place < times.size(); place++) {
-            if (next == future.size() || future.get(next) != place) {
-                times.set(kept++, times.get(place));
-            } else {
-                if (all) times.set(kept++, future.get(next + 1));
-                next += 2;
-            }
-        }
-        times.truncate(kept);
-        future.trim();
-        future.truncate(0);
+    /** What those times count as, without the ones that count as nothing. */
+    private long[] counted(long[] dates) {
+        if (standIns.isEmpty()) return dates;
+        return LongStream.of(dates)
+                .filter(time -> standIns.getOrDefault(time, 1L) > 0)
+                .map(time -> standIns.getOrDefault(time, time))
+                .toArray();
+    }
+
+    /** A future date votes with its timestamp, so it can outvote a wrong clock and cannot win with its own. */
+    private long[] votes(long latenessMillis) {
+        long[] votes = allTimes();
+        for (int i = 0; i < timestamps.size(); i++)
+            if (FutureDates.isFuture(votes[i], timestamps.get(i), latenessMillis)) votes[i] = timestamps.get(i);
+        return votes;
+    }
+
+    private void setTimes(long[] others) {
+        times.truncate(0);
+        for (long time : others) times.add(time);
     }
 
     private void reportWhole(LongConsumer first, LongConsumer progress, long latenessMillis, long jumpMillis) {
@@ -171,13 +198,14 @@ public final class StreamProgress {
     private void reportRuns(LongConsumer progress, long latenessMillis, long jumpMillis) {
         LongConsumer offer = time -> progress.accept(TimeReport.RUN_OFFER.of(time));
         LongConsumer first = time -> progress.accept(TimeReport.RUN_TIME.of(time));
-        List<TimeGroup> groups = TimeGroup.of(allTimes(), latenessMillis, jumpMillis);
+        List<TimeGroup> groups = TimeGroup.of(votes(latenessMillis), latenessMillis, jumpMillis);
         dropJumps(latenessMillis, jumpMillis);
         for (long[] run : runs(jumpMillis)) {
-            times.truncate(0);
-            for (long time : run) times.add(time);
-            progress.accept(TimeReport.RUN.of(run[0]));
+            setTimes(run);
+            long[] counted = counted(run);
+            if (counted.length > 0) progress.accept(TimeReport.RUN.of(counted[0]));
             progress.accept(TimeReport.RUN_END.of(newestUpTo(Long.MAX_VALUE)));
+            if (counted.length == 0) continue;
             long[] leaps = takeLastLeap(latenessMillis, 0);
             dropLeaps(latenessMillis);
             reportNewest(first, offer);
@@ -209,6 +237,8 @@ public final class StreamProgress {
     }
 
     private void reportNewest(LongConsumer first, LongConsumer offer) {
+        if (!standIns.isEmpty()) setTimes(counted(allTimes()));
+        if (times.isEmpty()) return;
         long newest = newestUpTo(Long.MAX_VALUE);
         long newestByCalendar = newestUpTo(System.currentTimeMillis());
         long reported = Math.max(oldest(), newestUpTo(lastTimeMillis.getAsLong()));
@@ -300,7 +330,7 @@ public final class StreamProgress {
         if (jump > 0 && (start == 0 || jump < start)) start = jump;
         if (start == 0) return new long[0];
         long[] after =
-                IntStream.range(start, times.size()).mapToLong(times::get).toArray();
+                counted(IntStream.range(start, times.size()).mapToLong(times::get).toArray());
         times.truncate(start);
         return LongStream.of(lastTimeMillis.getAsLong(), System.currentTimeMillis(), Long.MAX_VALUE)
                 .flatMap(limit -> LongStream.of(after).filter(time -> time <= limit).max().stream())
