@@ -9,6 +9,8 @@ Found by a model that tried the product as a new user.
 **Fix.** Each commit names the tables whose due work in event time is unfinished, with the tables that those feed. A read or query of such a table at that epoch is stale.
 Holding back the whole job's freshness would have been less code. But one burst of windows would then have failed the Redis reads of every table, bans included.
 
-**Not covered.** Pages of outputs are not marked, so another job's copy of such a table is not either. Nor is a burst of timers on batch time, which `status` reports.
+An output's log is such a table too, so its pages are marked, and with them the reads of a job that follows it.
+
+**Not covered.** A burst of timers on batch time, which `status` reports.
 
 **Test.** `EventTimeDelaysTest.onlyTheTablesWhoseTimersAreCatchingUpAreStale`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -48,6 +49,7 @@ class EventTimeDelaysTest extends Script {
                 })
                 .keyBy(slides.key())
                 .fold("trend", trends, (_, row, _) -> row.add(slid, 1));
+        trends.publish(Duration.ofHours(1), slid);
 
         var videos = job.table("videos");
         for (String name : List.of("likes", "reports")) {
@@ -58,6 +60,7 @@ class EventTimeDelaysTest extends Script {
             source.keyBy(key)
                     .inEventTime(source.eventTime(time, Duration.ofSeconds(1)), time)
                     .fold("count_" + name, videos, (_, row, _) -> row.add(count, 1));
+            if (name.equals("reports")) videos.publish(Duration.ofHours(1), count);
         }
     }
 
@@ -78,11 +81,14 @@ class EventTimeDelaysTest extends Script {
         assertThat(isStale("windows")).isTrue();
         assertThat(isStale("trends")).isTrue();
         assertThat(queryIsStale("trends")).isTrue();
+        assertThat(feedIsStale("trends")).isTrue();
+        assertThat(feedIsStale("videos")).isFalse();
         assertThat(isStale("videos")).isFalse();
         assertThat(queryIsStale("videos")).isFalse();
 
         for (int step = 0; step < 200 && isStale("trends"); step++) world.timeline.runFor(SECOND / 10);
         assertThat(isStale("trends")).isFalse();
+        assertThat(feedIsStale("trends")).isFalse();
         assertThat(((Reply.Row) read(key("trends"), state.committed())).row())
                 .isEqualTo(Ledger.varint(Packed.zigzag(400)));
     }
@@ -173,6 +179,12 @@ class EventTimeDelaysTest extends Script {
         return ((Reply.Row)
                         answer(owner(partition(key)), new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 1000)))
                 .stale();
+    }
+
+    private boolean feedIsStale(String table) {
+        int log = state.job().catalog().tableIndex(Outputs.PREFIX + table + "_feed");
+        var read = new Request.ReadOutput(0, 0, log, 0, 0, Request.ReadOutput.OLDEST, 1, 0, 1000);
+        return ((Reply.OutputSlice) answer(owner(Outputs.partitionOf(0, state.partitions())), read)).stale();
     }
 
     private boolean queryIsStale(String table) {

@@ -65,7 +65,7 @@ public final class OutputReads {
             return new Reply.OutputSlice(
                     request.id(),
                     view.newest().epoch(),
-                    reads.stale(view, view.newest()),
+                    reads.stale(view, view.newest()) || view.newest().isUnfinished(request.table()),
                     view.catalog().version(),
                     slice.complete(),
                     slice.first(),

@@ -329,8 +329,8 @@ public final class StreamProgress {
         }
         if (jump > 0 && (start == 0 || jump < start)) start = jump;
         if (start == 0) return new long[0];
-        long[] after =
-                counted(IntStream.range(start, times.size()).mapToLong(times::get).toArray());
+        long[] after = counted(
+                IntStream.range(start, times.size()).mapToLong(times::get).toArray());
         times.truncate(start);
         return LongStream.of(lastTimeMillis.getAsLong(), System.currentTimeMillis(), Long.MAX_VALUE)
                 .flatMap(limit -> LongStream.of(after).filter(time -> time <= limit).max().stream())

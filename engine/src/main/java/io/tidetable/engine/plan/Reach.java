@@ -27,6 +27,21 @@ public final class Reach {
         return reached;
     }
 
+    /** The tables that those stages write, with the logs of the outputs in which the job publishes them. */
+    List<Integer> tablesWrittenBy(BitSet ids) {
+        BitSet writers = new BitSet();
+        ids.stream()
+                .filter(id -> !(stages.get(id).fold() instanceof LookUpFold))
+                .forEach(writers::set);
+        for (Watch watch : watches)
+            if (writers.stream().anyMatch(id -> stages.get(id).table() == watch.table()))
+                visit(watch.publishes(), writers);
+        return writers.stream()
+                .mapToObj(id -> stages.get(id).table())
+                .distinct()
+                .toList();
+    }
+
     void visit(int id, BitSet reached) {
         if (reached.get(id)) return;
         reached.set(id);

@@ -78,11 +78,7 @@ final class Sequences {
             for (int feeder : feeders) reached.get(feeder).or(reached.getLast());
         });
         return planned.stream()
-                .map(sequence -> sequence.reaching(reached.get(sequence.number()).stream()
-                        .filter(id -> !(stages.get(id).fold() instanceof LookUpFold))
-                        .mapToObj(id -> stages.get(id).table())
-                        .distinct()
-                        .toList()))
+                .map(sequence -> sequence.reaching(reach.tablesWrittenBy(reached.get(sequence.number()))))
                 .toList();
     }
 

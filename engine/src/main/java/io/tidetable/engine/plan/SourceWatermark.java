@@ -269,7 +269,8 @@ public final class SourceWatermark implements EventTime {
     }
 
     private void report(TimeReport kind, long stream, long reported, Row row, Context context) {
-        // A task whose dates all lie in the future reports no run. It can only take back or outvote a jump that is in doubt.
+        // A task whose dates all lie in the future reports no run. It can only take back or outvote a jump that is in
+        // doubt.
         boolean witness = kind == TimeReport.RUN_END || kind == TimeReport.GROUP || kind == TimeReport.GROUP_SIZE;
         if (witness && isIdle(row)) return;
         if (kind == TimeReport.GROUP_SIZE) {
