@@ -22,4 +22,10 @@ That missed further letters, letters that a restore had put in another partition
 - Old lineage clears the timer through the timer's own stage, and still does. Marking and resending have new stages, whose ids come after all earlier ones.
 - An old letter's row has 0, and so has the row of a new letter whose timer was cancelled. New letters' keys therefore end in `-timer`. `resend` keeps the others until it is given `--out-of-order`.
 
-**Tests.** `TimersTest.aResentFiringRunsOnlyIfNoWriteHasTouchedItsTimer`, `.theRowAloneSaysWhetherAResentFiringRuns`, `.aFiringThatLeftNoMarkStaysALetterUntilItsOrderIsAccepted` and `ResentFiringsTest`.
+**A cancel behind a test.** A model testing the fix wrote `if (row.timer(t) != 0) row.cancelTimer(t)`. The mark read as 0, so it stayed, and the firing ran. A fold's read now turns the mark into a second kind, and such a firing needs `--out-of-order`.
+
+- Reading the mark as the due time lost. A job that sets a timer only if it is not set would never set it again once the letter was deleted.
+- Letting the read remove the mark lost too. Many folds read a timer without wanting to cancel it, and their firings would be gone.
+- Look-ups and clients cannot write, so their reads leave no trace. The manual tells them to cancel without asking.
+
+**Tests.** `TimersTest.aResentFiringRunsOnlyIfNoWriteHasTouchedItsTimer`, `.aFiringWhoseTimerAFoldHasReadStaysALetterUntilItsOrderIsAccepted`, `.theRowAloneSaysWhetherAResentFiringRuns`, `.aFiringThatLeftNoMarkStaysALetterUntilItsOrderIsAccepted` and `ResentFiringsTest`.

@@ -11,4 +11,7 @@ Found by a model that studied the known wrong answers.
 **Options that lost.** Dropping a change whose row has changed since is wrong for a job that adds up differences, which needs every change. Sending it is wrong for a job that copies state. The two look alike from outside, so the user must say which it is.
 Sending a change by default if its row has not changed since needs the epoch of each row's last write, which checkpoints do not keep. It would also miss two rows that write to one derived key.
 
-**Tests.** `DeadLetterTest.aChangeStaysALetterUntilItsOrderIsAccepted` and `ResentFiringsTest`.
+**Later.** A model testing the fix found that a follower of an output of changes still resent them, since a plan knows only its own job. Every followed output now counts as changes.
+Asking the upstream how it makes the output lost: the upstream may be down, or may have been deployed anew since it made the record. The price is a flag for followers of plain events.
+
+**Tests.** `DeadLetterTest.aChangeStaysALetterUntilItsOrderIsAccepted`, `.aRecordOfAFollowedOutputStaysALetterUntilItsOrderIsAccepted` and `ResentFiringsTest`.

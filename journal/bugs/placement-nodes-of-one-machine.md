@@ -10,4 +10,8 @@ Found by a model reading the settings. It is fixed.
 
 The kernel's boot id would also tell containers of one machine. It was not chosen, because cloned virtual machines can share it, and because an operator could not predict it.
 
-**Tests.** `SettingsTest.nodesOfOneMachineShare…` and `MachinesTest`.
+**Later.** The first note counted machines, and the manual said that three or four keep the data through the loss of any two. A model testing that ran five nodes as 3+1+1, and lost the cluster with the first machine's disks.
+The claim was wrong for 2+2+1 too: one copy of each partition survives two machines, but the control log needs three of its five disks. The note is now worked out from where the voters and copies are.
+Five nodes leave no choice of voters. With more nodes, two voters of one named domain could needlessly share a host, and are now moved apart. Copies are still spread by domain alone, which is enough with three domains.
+
+**Tests.** `SettingsTest.nodesOfOneMachineShare…`, `MachinesTest` and `VoterSpreadTest`.

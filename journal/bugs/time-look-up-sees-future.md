@@ -10,6 +10,8 @@ Found by a model that tried the product as a new user.
 A deploy also passes if the running job has the same look-up and the same writer. Otherwise that job could not be restored or given a parameter.
 The first version of the fix refused those all the same, since each deploy is first tried in a process that knows no earlier catalog. That trial now leaves this check to the controller.
 
+A rollback is not checked. A model testing the upgrade mended such a job, and could then not go back to the version that had just run.
+
 Updates and imports are not judged. They carry no event time, and any table can get them, so the rule would refuse every look-up.
 
 **Tests.** `LaterWritesTest` and `RunningLookUpTest`.

@@ -8,6 +8,9 @@ public interface Row extends RowView, MutableTuple {
     /** Sets the timer, or moves it, to a time above 0 in milliseconds since 1970. One that has passed is due at once. */
     void setTimer(Timer timer, long timeMillis);
 
-    /** If it is not set, this only renews an existing row's TTL. Deleting the row cancels its timers too. */
+    /**
+     * Also calls off a firing that has failed and waits as a dead letter, so call it without asking whether the timer is set. With
+     * nothing to cancel, it only renews an existing row's TTL. Deleting the row cancels its timers too.
+     */
     void cancelTimer(Timer timer);
 }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobDirectory;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -66,6 +69,38 @@ class CursorTest {
                         .hasMessageContaining("another job");
             }
         }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCursorFitsNoOtherTable() throws IOException {
+        List<String> tables = IntStream.range(0, 40).mapToObj(i -> "t" + i).toList();
+        try (FakeCluster cluster = new FakeCluster()) {
+            cluster.epoch.set(EPOCH);
+            cluster.catalog = new Catalog(
+                    1,
+                    tables.stream().map(name -> new Catalog.Table(name, FakeCluster.ROW_FIELDS, 0)).toList(),
+                    List.of());
+            cluster.script = got -> {
+                if (got.request() instanceof Request.Query scan)
+                    got.reply(id -> isKept(scan.at()) ? slice(scan) : new Reply.Refused(id, Refusal.EPOCH_GONE, "gone"));
+                else if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
+                else got.reply(id -> new Reply.AtEpoch(id, EPOCH));
+            };
+            Tidetable client = cluster.connect();
+            long cursor = client.list("t1", row -> true, 3, Listing.NO_CURSOR).cursor();
+
+            for (String table : tables)
+                if (table.equals("t1")) assertThat(client.list(table, row -> true, 3, cursor).rows()).isNotEmpty();
+                else assertThatThrownBy(() -> client.list(table, row -> true, 3, cursor)).hasMessageContaining("another table");
+        }
+    }
+
+    /** Other listings have pinned each of the last hundred epochs. */
+    private static boolean isKept(Request.Query.At at) {
+        return at instanceof Request.Query.Recent
+                || LongStream.rangeClosed(EPOCH - 100, EPOCH)
+                        .anyMatch(epoch -> at.equals(new Request.Query.Pinned(Request.Pin.ofListings(epoch))));
     }
 
     /** The first partition has all keys, and gives one to four at a time. */

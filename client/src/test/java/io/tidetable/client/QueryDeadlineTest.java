@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The client's own timeout is an hour here, so a step that goes by it never ends. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QueryDeadlineTest {
+    /** Its highest bit stands for table 1. */
+    private static final long CURSOR_AT_EPOCH_10 = 1L << 52 | 10L << 38 | 1 << 4;
+
     @AutoClose
     private final FakeCluster cluster = new FakeCluster();
 
@@ -31,7 +34,7 @@ class QueryDeadlineTest {
 
             for (Query query : List.of(
                     all,
-                    all.after(10L << 38 | (1 << 4)),
+                    all.after(CURSOR_AT_EPOCH_10),
                     all.orderBy("count"),
                     all.orderBy("count").sync()))
                 assertThatThrownBy(() -> session.query(query))

@@ -91,6 +91,12 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
         return catalogOf(definition, previous);
     }
 
+    @Override
+    public Catalog describeAgain(JobSpec job, Catalog previous) {
+        guard.beforeDescribing(job);
+        return catalogOf(Definition.of(job, jobs), previous);
+    }
+
     /** What a later version of a job declares, without the checks that depend on the version that is running. */
     public Catalog describeAlone(JobSpec job) {
         return catalogOf(Definition.of(job, jobs), null);

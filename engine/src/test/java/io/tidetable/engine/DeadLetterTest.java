@@ -352,6 +352,48 @@ class DeadLetterTest {
         assertThatThrownBy(() -> assertThat(total).containsExactly(14L)).isInstanceOf(AssertionError.class);
     }
 
+    /** As {@link #mirroring}, but the bans come from another job. A source of its own has a stage that always fails with it. */
+    private static Job following(int broken) {
+        return job -> {
+            Source bans = job.follow("bans");
+            StringField key = bans.key("key");
+            IntegerField banned = bans.integer("banned");
+            Flow flow = broken == 1 ? bans : bans.filter(ban -> {
+                if (broken == 0 && ban.get(banned) == 1) throw new IllegalStateException("a bug");
+                return true;
+            });
+            for (int step : List.of(1, 2)) {
+                Table mirror = job.table("mirror" + step);
+                IntegerField blocked = mirror.integer("blocked");
+                flow = flow.keyBy(key).fold("copy" + step, mirror, (ban, row, context) -> {
+                    if (broken == step && ban.get(banned) == 1) throw new IllegalStateException("a bug");
+                    row.set(blocked, ban.get(banned));
+                    context.emit(ban);
+                });
+            }
+            Source own = job.source("own");
+            own.keyBy(own.key("key")).fold("note", job.table("notes"), (_, _, _) -> {
+                if (broken >= 0) throw new IllegalStateException("a bug");
+            });
+        };
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aRecordOfAFollowedOutputStaysALetterUntilItsOrderIsAccepted(int broken) {
+        try (Rig rig = new Rig(following(broken), 4, 2)) {
+            rig.send("bans", Packing.pack("ann", 1L)).send("own", Packing.pack("bob")).commit();
+            assertThat(rig.scan("dead_letters", rig.send("bans", Packing.pack("ann", 0L)).commit())).hasSize(2);
+            rig.deploy(following(-1));
+
+            assertThat(rig.scan("dead_letters", resend(rig).commit())).hasSize(1);
+            assertThat(rig.read("mirror2", "ann")).containsExactly(0L);
+
+            assertThat(rig.scan("dead_letters", resend(rig, true).commit())).isEmpty();
+            assertThat(rig.read("mirror2", "ann")).containsExactly(1L);
+        }
+    }
+
     /** The catalog has no source that keeps the fields of changes. The running job began that many epochs after the letter's. */
     private static List<Object> totalAfterUpgrade(int epochsLater) {
         try (Rig rig = new Rig(totalling(1), 4, 2)) {

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers on batch time. */
 class TimersTest {
-    private static final long CANCEL = 0, DELETE = -1;
+    private static final long CANCEL = 0, DELETE = -1, CANCEL_IF_SET = -2;
     private static final int DUE = 0;
     static final JobSpec PAUSED =
             new JobSpec(new byte[0], List.of(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true")));
@@ -45,10 +45,19 @@ class TimersTest {
         IntegerField at = settings.integer("at");
         Table alarms = job.table("alarms");
         Timer due = alarms.timer("due");
+        Source peeks = job.source("peeks");
+        StringField peeked = peeks.key("key");
+        peeks.keyBy(peeked)
+                .lookUp("peek", alarms, (peek, row, context) -> {
+                    if (row.timer(due) != 0) context.emit(peek);
+                })
+                .keyBy(peeked)
+                .fold("seen", job.table("seen"), (_, _, _) -> {});
         settings.keyBy(key).fold("set", alarms, (setting, row, _) -> {
             if (setting.get(at) == CANCEL) row.cancelTimer(due);
             else if (setting.get(at) == DELETE) row.delete();
-            else row.setTimer(due, setting.get(at));
+            else if (setting.get(at) != CANCEL_IF_SET) row.setTimer(due, setting.get(at));
+            else if (row.timer(due) != 0) row.cancelTimer(due);
             if (fails.test(setting.get(at))) throw new IllegalStateException("unlucky");
         });
         return due;
@@ -169,6 +178,35 @@ class TimersTest {
             assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
                     .filteredOn(letter -> letter.contains(Resent.OUTDATED_FIRING))
                     .hasSize(keys.size() - 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFiringWhoseTimerAFoldHasReadStaysALetterUntilItsOrderIsAccepted(boolean spills) {
+        try (Rig rig = new Rig(job -> bells(job, false), 2, 1)) {
+            rig.spills = spills;
+            for (String key : List.of("read", "cancelled", "peeked")) rig.send("settings", Packing.pack(key, 500L));
+            rig.commit();
+            rig.send("peeks", Packing.pack("peeked"));
+            rig.send(
+                            "settings",
+                            Packing.pack("read", CANCEL_IF_SET),
+                            Packing.pack("read", CANCEL_IF_SET),
+                            Packing.pack("cancelled", CANCEL_IF_SET),
+                            Packing.pack("cancelled", CANCEL))
+                    .commit();
+            rig.recoverAll();
+            // A second failure leaves the doubt as it is.
+            resend(rig, true).commit();
+            rig.deploy(job -> bells(job, true));
+
+            assertThat(rig.scan("rings", resend(rig).commit())).containsOnlyKeys("peeked");
+            assertThat(rig.scan("rings", resend(rig).commit())).containsOnlyKeys("peeked");
+
+            assertThat(rig.scan("rings", resend(rig, true).commit())).containsOnlyKeys("peeked", "read");
+            rig.recoverAll();
+            assertThat(rig.read("alarms", "read")).containsExactly(0L);
         }
     }
 

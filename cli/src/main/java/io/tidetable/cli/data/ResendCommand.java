@@ -60,12 +60,14 @@ public final class ResendCommand extends OneJobCommand {
      * @param letters all up to {@code throughMillis}, in the order of their events
      * @param newestMillis the time of the snapshot's newest letter
      * @param outdated the letters that only say that a firing was sent too late
+     * @param doubtful the firings that have come back because they need {@code --out-of-order}
      */
     private record Pending(
             List<DeadLetter> letters,
             long throughMillis,
             long newestMillis,
             List<DeadLetter> outdated,
+            List<DeadLetter> doubtful,
             ResendMarks marks,
             ResendStream stream) {}
 
@@ -109,7 +111,7 @@ public final class ResendCommand extends OneJobCommand {
             first = scan(client, () -> new OldestLetters(budgetBytes, passedMillis, lastMillis));
             left = runPass(client, first);
         }
-        summarize(client, first, left);
+        summarize(client, first, left, lastMillis);
     }
 
     /** Sends those letters, and returns the ones that stay. */
@@ -135,7 +137,7 @@ public final class ResendCommand extends OneJobCommand {
         return left;
     }
 
-    private void summarize(Tidetable client, Pending first, Pending left) {
+    private void summarize(Tidetable client, Pending first, Pending left, long lastMillis) {
         List<String> refusals = new ArrayList<>();
         for (List<DeadLetter> kept : byOrigin(left.letters)) {
             var byDoubt = kept.stream().collect(Collectors.partitioningBy(first.marks::mayHaveBeenSent));
@@ -145,7 +147,12 @@ public final class ResendCommand extends OneJobCommand {
                 else remark("kept " + describe(letters) + ": " + whyKept(client, letters.getFirst()));
             });
         }
-        int kept = left.letters.size();
+        // Those were sent, and have come back as new letters.
+        List<DeadLetter> returned = left.doubtful.stream().filter(letter -> letter.timeMillis() > lastMillis).toList();
+        for (List<DeadLetter> firings : byOrigin(returned))
+            remark("kept " + describe(firings) + ": " + LetterOrder.doubtOfFirings(firings.getFirst().stage()));
+        resent = Math.max(0, resent - returned.size());
+        int kept = left.letters.size() + returned.size();
         String summary = "sent " + resent + " dead letters again";
         if (!refusals.isEmpty())
             throw new IllegalStateException(Printable.printable(summary + ", but " + String.join("; ", refusals)
@@ -172,7 +179,9 @@ public final class ResendCommand extends OneJobCommand {
         return client.withSnapshot(snapshot -> {
             OldestLetters oldest = choice.get();
             List<DeadLetter> outdated = new ArrayList<>();
+            List<DeadLetter> doubtful = new ArrayList<>();
             DeadLetter.scan(snapshot, stage, letter -> {
+                if (letter.cause().equals(Resent.DOUBTFUL_FIRING)) doubtful.add(letter);
                 if (letter.cause().equals(Resent.OUTDATED_FIRING)) outdated.add(letter);
                 else oldest.offer(letter);
             });
@@ -181,6 +190,7 @@ public final class ResendCommand extends OneJobCommand {
                     oldest.throughMillis(),
                     oldest.newestMillis(),
                     outdated,
+                    doubtful,
                     new ResendMarks(snapshot, marksName),
                     ResendStream.in(snapshot));
         });

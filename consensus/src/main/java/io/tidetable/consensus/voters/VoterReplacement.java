@@ -74,7 +74,7 @@ final class VoterReplacement {
                 .map(Voter::node)
                 .collect(Collectors.toCollection(ArrayList::new));
         for (Voter voter : leaving) {
-            Optional<Report> spare = pickSpare(spares, voterSet, voters, VoterSet.VOTERS);
+            Optional<Report> spare = pickSpare(spares, voterSet, voters, VoterCandidates.ANY_CROWDING);
             if (spare.isEmpty()) continue;
             if (voter.equals(self)) host.resign();
             else {
@@ -92,23 +92,24 @@ final class VoterReplacement {
         Candidate surplus = candidates.surplus(voters, self.node()).orElse(null);
         if (surplus == null) return Map.of();
         Voter voter = voterSet.voters().get(voters.indexOf(surplus.name()));
-        return pickSpare(spares, voterSet, voters, candidates.neighbours(surplus, voters))
+        List<String> others = voters.stream().filter(name -> !name.equals(surplus.name())).toList();
+        return pickSpare(spares, voterSet, others, candidates.crowding(surplus, voters))
                 .map(spare -> Map.of(voter, spare))
                 .orElse(Map.of());
     }
 
     /**
-     * Of the spares that have answered, one in the domain with the fewest voters. A spare that has taken its invitation goes
+     * Of the spares that have answered, the least crowded one. A spare that has taken its invitation goes
      * first. If none will do, the next round asks others.
      *
-     * @param crowd a spare's domain must have fewer voters than this
+     * @param crowd a spare's {@link VoterCandidates#crowding} must be less than this
      */
     private Optional<Report> pickSpare(List<Report> spares, VoterSet voterSet, List<String> voters, int crowd) {
         Optional<Report> best = spares.stream()
-                .filter(spare -> candidates.neighbours(spare.self().node(), voters) < crowd)
+                .filter(spare -> candidates.crowding(spare.self().node(), voters) < crowd)
                 .min(Comparator.comparing(Report::offersToVote)
                         .thenComparingInt(
-                                spare -> candidates.neighbours(spare.self().node(), voters)));
+                                spare -> candidates.crowding(spare.self().node(), voters)));
         if (best.isEmpty() && nextRequests.isEmpty()) probeSpares(voterSet, voters, crowd);
         return best;
     }
@@ -120,8 +121,8 @@ final class VoterReplacement {
         Collections.shuffle(free, random);
         int[] asked = new int[crowd];
         for (Candidate node : free) {
-            int neighbours = candidates.neighbours(node, voters);
-            if (neighbours < crowd && asked[neighbours]++ < CHANGES_AT_ONCE)
+            int crowding = candidates.crowding(node, voters);
+            if (crowding < crowd && asked[crowding]++ < CHANGES_AT_ONCE)
                 nextRequests.put(node.address(), new Call.Probe());
         }
     }

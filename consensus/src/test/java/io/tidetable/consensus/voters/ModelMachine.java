@@ -40,10 +40,10 @@ final class ModelMachine implements VoterHost {
     private long pause;
     private boolean pausing;
 
-    ModelMachine(World world, int index) {
+    ModelMachine(World world, int index, String address) {
         this.world = world;
         this.name = "n" + index;
-        this.address = "host" + index;
+        this.address = address;
     }
 
     void start(List<String> seeds) {

@@ -61,6 +61,24 @@ final class VoterSpreadTest {
         }
     }
 
+    /** Five hosts have two nodes each, and lie in zones of two, two and one. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void theVotersOfAZoneGoToDifferentHostsAndThenNoVoteMoves(long seed) {
+        zones = index -> "zone" + index / 2 % 3;
+        world = new World(seed, 10, index -> "host" + index / 2 + ":" + index);
+        world.machines.forEach(world::start);
+        run(10_000);
+        run(20_000);
+        List<ModelMachine> spread = voters();
+
+        assertThat(spread).hasSize(5).map(voter -> voter.address.split(":", -1)[0]).doesNotHaveDuplicates();
+        for (int second = 0; second < 30; second++) {
+            run(1000);
+            assertThat(voters()).isEqualTo(spread);
+        }
+    }
+
     @Test
     void aDeadVoterIsReplacedFromACrowdedZoneIfNoOtherAnswers() {
         start(1);

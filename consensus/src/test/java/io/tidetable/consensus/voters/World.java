@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Seeded time and a faulty network around some machines, and the one history that all their commits must extend. */
@@ -34,9 +35,13 @@ final class World {
     private long scheduled;
 
     World(long seed, int size) {
+        this(seed, size, index -> "host" + index);
+    }
+
+    World(long seed, int size, IntFunction<String> addresses) {
         this.random = new SplittableRandom(seed);
         this.machines = IntStream.range(0, size)
-                .mapToObj(i -> new ModelMachine(this, i))
+                .mapToObj(i -> new ModelMachine(this, i, addresses.apply(i)))
                 .toList();
         machines.forEach(this::stepRaft);
     }

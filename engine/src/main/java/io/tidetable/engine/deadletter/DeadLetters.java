@@ -38,6 +38,7 @@ public final class DeadLetters {
         for (Timing.Retry retry : plan.timing().retries()) {
             leavesMark.set(retry.firing());
             leavesMark.set(retry.ifMarked());
+            leavesMark.set(retry.ifMarkedOrRead());
         }
     }
 

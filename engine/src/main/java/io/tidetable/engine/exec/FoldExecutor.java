@@ -25,7 +25,7 @@ import io.tidetable.engine.output.Appender;
 import io.tidetable.engine.output.ChangeFeed;
 import io.tidetable.engine.output.ChangeFeeds;
 import io.tidetable.engine.plan.EventTimeBuffer;
-import io.tidetable.engine.plan.OutdatedFiring;
+import io.tidetable.engine.plan.RefusedFiring;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.OutputLog;
@@ -411,7 +411,7 @@ final class FoldExecutor {
 
     private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure) {
         undo(editors.of(task, stage.table()));
-        if (!(failure instanceof OutdatedFiring)) activity.counts.of(stage).failed();
+        if (!(failure instanceof RefusedFiring)) activity.counts.of(stage).failed();
         Slots letter = letters.of(stage, record, failure);
         recorded.add(deadLetterStage, letter);
         timerService

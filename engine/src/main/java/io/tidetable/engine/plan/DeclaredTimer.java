@@ -11,6 +11,7 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.store.TimerField;
+import io.tidetable.wire.frame.Resent;
 import io.tidetable.wire.timer.FailureMark;
 import java.util.function.LongUnaryOperator;
 
@@ -90,13 +91,13 @@ final class DeclaredTimer implements TimerField {
         long due = firing.get(time);
         RowEditor editor = (RowEditor) row;
         long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
-        if (row.timer(this) == due) row.cancelTimer(this);
+        if (editor.dueTime(this) == due) row.cancelTimer(this);
         if (!firing.get(cancels)) fold.apply(firing, row, context);
         // The first cluster fired it on time, and a restored row expires when it would have there.
         if (passedDeadline != 0) editor.backdate(due, passedDeadline);
         if (firing.get(cancels)) return;
         // It would fire again and again, ahead of all the key's records.
-        if (inEventTime && row.timer(this) != 0 && row.timer(this) <= due)
+        if (inEventTime && editor.dueTime(this) != 0 && editor.dueTime(this) <= due)
             throw new IllegalStateException(this + " fired for " + due + ", and can only be set to a later time");
     }
 
@@ -105,19 +106,24 @@ final class DeclaredTimer implements TimerField {
         long due = firing.get(time);
         RowEditor editor = (RowEditor) row;
         long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
-        if (row.timer(this) == due) row.set(field, FailureMark.of(due));
+        if (editor.dueTime(this) == due) row.set(field, FailureMark.of(due));
         if (passedDeadline != 0) editor.backdate(due, passedDeadline);
     }
 
     /**
      * The fold for a firing that is sent again.
      *
-     * @param left gives, for the due time, what the failure left in the timer's field. Any other value shows a later write.
+     * @param left gives, for the due time, what the failure left in the timer's field. Any other value shows a later write or read.
+     * @param evenIfRead whether it also runs if a fold has read the timer since
      */
-    KeyedFlow.Fold again(KeyedFlow.Fold fire, LongUnaryOperator left) {
+    KeyedFlow.Fold again(KeyedFlow.Fold fire, LongUnaryOperator left, boolean evenIfRead) {
         return (firing, row, context) -> {
-            if (!row.exists() || row.get(field) != left.applyAsLong(firing.get(time))) throw new OutdatedFiring();
-            if (row.get(field) != 0) row.cancelTimer(this);
+            long untouched = left.applyAsLong(firing.get(time));
+            long now = row.get(field);
+            if (!row.exists() || (now != untouched && now != FailureMark.afterRead(untouched)))
+                throw new RefusedFiring(Resent.OUTDATED_FIRING);
+            if (now != untouched && !evenIfRead) throw new RefusedFiring(Resent.DOUBTFUL_FIRING);
+            if (now != 0) row.cancelTimer(this);
             fire.apply(firing, row, context);
         };
     }

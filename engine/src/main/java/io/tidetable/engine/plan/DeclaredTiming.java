@@ -6,6 +6,7 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.store.RowEditor;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.TimerDates;
@@ -125,10 +126,11 @@ final class DeclaredTiming {
                 .map(timer -> timers.get(timer.number()))
                 .toList();
         return (record, row, context) -> {
-            long[] before = own.stream().mapToLong(row::timer).toArray();
+            RowEditor editor = (RowEditor) row;
+            long[] before = own.stream().mapToLong(editor::dueTime).toArray();
             fold.apply(record, row, context);
             for (int i = 0; i < before.length; i++) {
-                long time = row.timer(own.get(i));
+                long time = editor.dueTime(own.get(i));
                 if (time > 0 && time < before[i]) row.setTimer(own.get(i), before[i]);
             }
         };

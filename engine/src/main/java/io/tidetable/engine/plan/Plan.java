@@ -61,8 +61,16 @@ public record Plan(
         }
     }
 
-    /** A source. One that the job no longer reads has no steps. */
-    public record Inlet(String name, Shape shape, List<Step> steps) {}
+    /**
+     * A source. One that the job no longer reads has no steps.
+     *
+     * @param followed whether its records come from another job
+     */
+    public record Inlet(String name, Shape shape, List<Step> steps, boolean followed) {
+        Inlet(String name, Shape shape, List<Step> steps) {
+            this(name, shape, steps, false);
+        }
+    }
 
     /**
      * @param key the slot of the key in the input; -1 for dead letters, which have none yet

@@ -8,6 +8,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.timer.FailureMark;
+import io.tidetable.wire.jobs.Feed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -114,9 +115,11 @@ public final class Planner {
             stages.add(
                     builtIn(stages.size(), imports.table(), new Shape(imports.name(), Deadlines.insert(fields, 1)), 0));
         }
+        List<String> followed = catalog.feeds().followed().stream().map(Feed::source).toList();
         for (DeclaredSource source : job.all(DeclaredSource.class))
             inlets.set(
-                    catalog.sourceIndex(source.name), new Plan.Inlet(source.name, shape(source), steps(source.flow)));
+                    catalog.sourceIndex(source.name),
+                    new Plan.Inlet(source.name, shape(source), steps(source.flow), followed.contains(source.name)));
         List<Watch> watches = new ArrayList<>();
         for (DeclaredTable table : job.all(DeclaredTable.class))
             if (table.changes != null) watches.add(table.changes.resolve(this, catalog));
@@ -164,8 +167,9 @@ public final class Planner {
         Plan.Stage own = stages.get(retry.firing());
         KeyedFlow.Fold fire = Objects.requireNonNull(own.fold());
         stages.add(own.with(retry.marking(), timer::markFailed));
-        stages.add(own.with(retry.ifMarked(), timer.again(fire, FailureMark::of)));
-        stages.add(own.with(retry.ifCleared(), timer.again(fire, _ -> 0)));
+        stages.add(own.with(retry.ifMarked(), timer.again(fire, FailureMark::of, false)));
+        stages.add(own.with(retry.ifCleared(), timer.again(fire, _ -> 0, true)));
+        stages.add(own.with(retry.ifMarkedOrRead(), timer.again(fire, FailureMark::of, true)));
         inlets.set(
                 catalog.sourceIndex(own.retrySource()),
                 new Plan.Inlet(own.retrySource(), own.input(), List.of(new Step.Send(retry.ifMarked()))));

@@ -15,11 +15,15 @@ public final class Reach {
         this.watches = watches;
     }
 
-    /** The ids of the stages to which the changes of some table can lead, also by way of stages in event time. */
+    /**
+     * The ids of the stages to which the changes of some table can lead, also by way of stages in event time. Whatever another job
+     * gives may be such changes.
+     */
     public static BitSet ofChanges(Plan plan) {
         var reach = new Reach(plan.stages(), plan.watches());
         BitSet reached = new BitSet();
         for (Watch watch : plan.watches()) reach.visit(watch.then(), reached);
+        for (Plan.Inlet inlet : plan.inlets()) if (inlet.followed()) reach.visit(inlet.steps(), reached);
         // Each sequence comes after those that feed it.
         for (Timing.Sequence sequence : plan.timing().sequences())
             for (Timing.Waiting waiting : sequence.stages())

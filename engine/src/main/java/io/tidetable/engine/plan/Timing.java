@@ -56,9 +56,9 @@ public record Timing(
      * @param marking the id of the stage that leaves a {@link io.tidetable.wire.timer.FailureMark}
      */
     public record Retry(int timer, int firing, int marking) {
-        static final int STAGES = 3;
+        static final int STAGES = 4;
 
-        /** The stage that fires again if the mark is still there. */
+        /** The stage that fires again if the mark is still there, and no fold has read it. */
         public int ifMarked() {
             return marking + 1;
         }
@@ -66,6 +66,11 @@ public record Timing(
         /** The stage that fires again if the row exists and its timer is 0. It is for a firing that left no mark. */
         public int ifCleared() {
             return marking + 2;
+        }
+
+        /** The stage that fires again if the mark is still there, even if a fold has read it. */
+        public int ifMarkedOrRead() {
+            return marking + 3;
         }
     }
 

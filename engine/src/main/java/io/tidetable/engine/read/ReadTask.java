@@ -330,7 +330,7 @@ public final class ReadTask {
             } catch (MalformedException _) {
                 return;
             }
-            resent.stageOfUnmarkedFiring(letter, taker)
+            resent.stageOfFiringOutOfOrder(letter, taker)
                     .ifPresentOrElse(stage -> shuffle.send(stage, record), () -> routeRecord(input, offset, record));
         }
         resent.remove(letter.key());

@@ -47,11 +47,11 @@ final class ResentLetters {
     private final Map<Integer, Conversion> eventChecks = new HashMap<>();
     private final Slots removal;
 
-    /** The numbers of the sources whose records are changes, or were made from changes. */
+    /** The numbers of the sources whose records may be changes, or may have been made from changes. */
     private final BitSet ofChanges = new BitSet();
 
-    /** By the number of a timer's source, the stage for a firing that left no mark. */
-    private final Map<Integer, Plan.Stage> unmarkedTakers = new HashMap<>();
+    /** By the number of a timer's source. */
+    private final Map<Integer, Timing.Retry> retries = new HashMap<>();
 
     ResentLetters(Plan plan, Shuffle shuffle) {
         this.plan = plan;
@@ -64,10 +64,10 @@ final class ResentLetters {
                                 .mapToObj(id -> plan.stages().get(id).retrySource()))
                 .filter(sources::contains)
                 .forEach(source -> ofChanges.set(sources.indexOf(source)));
-        for (Timing.Retry retry : plan.timing().retries()) {
-            Plan.Stage taker = plan.stages().get(retry.ifCleared());
-            unmarkedTakers.put(sources.indexOf(taker.retrySource()), taker);
-        }
+        for (int source = 0; source < sources.size(); source++)
+            if (plan.inlets().get(source).followed()) ofChanges.set(source);
+        for (Timing.Retry retry : plan.timing().retries())
+            retries.put(sources.indexOf(plan.stages().get(retry.firing()).retrySource()), retry);
     }
 
     /** @throws MalformedException if no letter can have that key */
@@ -81,13 +81,15 @@ final class ResentLetters {
 
     /** A change was made before its row's later ones, and would arrive after them. Only the job's author knows if that does harm. */
     private boolean mayUndoNewer(Resent letter, Taker taker) {
-        return ofChanges.get(taker.source)
-                || stageOfUnmarkedFiring(letter, taker).isPresent();
+        // If a firing left no mark, its row cannot show whether the timer has been set and cleared since.
+        return ofChanges.get(taker.source) || (retries.containsKey(taker.source) && !FailureMark.wasLeftBy(letter.key()));
     }
 
-    /** For such a firing, the row cannot show whether its timer has been set and cleared since. */
-    Optional<Plan.Stage> stageOfUnmarkedFiring(Resent letter, Taker taker) {
-        return Optional.ofNullable(unmarkedTakers.get(taker.source)).filter(_ -> !FailureMark.wasLeftBy(letter.key()));
+    /** The stage that takes the letter in place of its source, if it is a firing whose order the user has accepted. */
+    Optional<Plan.Stage> stageOfFiringOutOfOrder(Resent letter, Taker taker) {
+        return Optional.ofNullable(retries.get(taker.source))
+                .filter(_ -> letter.outOfOrder())
+                .map(retry -> plan.stages().get(FailureMark.wasLeftBy(letter.key()) ? retry.ifMarkedOrRead() : retry.ifCleared()));
     }
 
     /** Whether the letter has an event, between those addresses, that gives a replaced field alone. */

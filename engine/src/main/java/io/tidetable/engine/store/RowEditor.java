@@ -59,6 +59,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final Buffer ownKey = new Buffer();
     private long digest;
     private long committedDigest;
+    private boolean lookingUp;
 
     /** @param shape the table's fields as the job knows them */
     public RowEditor(
@@ -173,14 +174,27 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     @Override
     public long timer(Timer timer) {
+        long field = timerField(timer);
+        long afterRead = FailureMark.afterRead(field);
+        if (afterRead != field && !lookingUp) set(((TimerField) timer).field(), afterRead);
+        return FailureMark.dueTime(field);
+    }
+
+    /** As {@link #timer}, for the engine's own reads, which leave a {@link FailureMark} as it is. */
+    public long dueTime(Timer timer) {
         return FailureMark.dueTime(timerField(timer));
+    }
+
+    /** While that is so, no read writes the row. */
+    public void lookingUp(boolean now) {
+        lookingUp = now;
     }
 
     private long timerField(Timer timer) {
         return get(((TimerField) timer).field());
     }
 
-    /** As {@link #timer}, for the timer at that position among the table's fields. */
+    /** As {@link #dueTime}, for the timer at that position among the table's fields. */
     public long timerAt(int position) {
         return FailureMark.dueTime(integerAt(position));
     }

@@ -29,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -293,11 +294,16 @@ final class Exchange implements Call {
         }
     }
 
+    /** The caller's tokens without the empty ones, so that it is empty if the caller has none. */
     private String tokens() {
         if (!head.headers().contains(SESSION)) return "";
-        List<String> tokens = head.headers().getAll(SESSION);
-        if (tokens.size() == 1) return tokens.getFirst().strip();
-        return tokens.stream().filter(token -> !token.isBlank()).collect(Collectors.joining(","));
+        List<String> headers = head.headers().getAll(SESSION);
+        if (headers.size() == 1 && !headers.getFirst().contains(",")) return headers.getFirst().strip();
+        return headers.stream()
+                .flatMap(header -> Arrays.stream(header.split(",", -1)))
+                .map(String::strip)
+                .filter(token -> !token.isEmpty())
+                .collect(Collectors.joining(","));
     }
 
     private void end() {

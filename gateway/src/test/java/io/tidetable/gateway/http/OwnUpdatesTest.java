@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P4: a read without a token shows its account's acknowledged updates, of which only the owners know. */
 class OwnUpdatesTest {
@@ -25,6 +27,17 @@ class OwnUpdatesTest {
     void theOwnerIsAskedToWaitForTheAccountsUpdates() {
         gateway.get(ANN);
         gateway.post("/v1/read", "{\"keys\": [{\"table\": \"viewers\", \"key\": \"ann\"}]}");
+
+        assertThat(gateway.node.received(Request.Read.class))
+                .hasSize(2)
+                .allMatch(read -> read.options().updates() == ReadOptions.Updates.OWN_OR_STALE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ",", ", ,"})
+    void emptyTokensAreNoToken(String header) {
+        gateway.get(ANN, "Tidetable-Session", header);
+        gateway.get(ANN, "Tidetable-Session", header, "Tidetable-Session", header);
 
         assertThat(gateway.node.received(Request.Read.class))
                 .hasSize(2)

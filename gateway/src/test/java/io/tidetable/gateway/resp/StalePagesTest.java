@@ -15,6 +15,9 @@ import org.junit.jupiter.api.Test;
 class StalePagesTest {
     private static final String SCAN = resp("SCAN", "0", "MATCH", "viewers:*");
 
+    /** Its highest bit stands for table 1. */
+    private static final long CURSOR_AT_EPOCH_1 = 1L << 52 | 1L << 38 | 5 << 4;
+
     @AutoClose
     private final TestGateway gateway = new TestGateway();
 
@@ -42,7 +45,7 @@ class StalePagesTest {
     void aScanDoesNotBeginAtAStaleEpochUnlessItTakesStaleRows() throws IOException {
         assertThat(talk(SCAN)).startsWith("-STALE");
         assertThat(talk(resp("READONLY") + SCAN)).startsWith("+OK\r\n*2");
-        assertThat(talk(resp("SCAN", Long.toString(1L << 38 | (5 << 4)), "MATCH", "viewers:*")))
+        assertThat(talk(resp("SCAN", Long.toString(CURSOR_AT_EPOCH_1), "MATCH", "viewers:*")))
                 .startsWith("*2");
     }
 

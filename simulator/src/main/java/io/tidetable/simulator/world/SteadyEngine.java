@@ -53,6 +53,11 @@ final class SteadyEngine implements Engine {
     }
 
     @Override
+    public Catalog describeAgain(JobSpec job, Catalog previous) {
+        return real.describeAgain(job, previous);
+    }
+
+    @Override
     public List<Duty> duties(JobSpec job, Catalog catalog) {
         return real.duties(job, catalog);
     }

@@ -101,9 +101,9 @@ final class Voters {
                     return;
                 }
             }
-            if (world.now() - voter.heardAt > REPLACE_NANOS && replace(voter, leader, VOTERS)) return;
+            if (world.now() - voter.heardAt > REPLACE_NANOS && replace(voter, leader, VoterCandidates.ANY_CROWDING)) return;
         }
-        if (members.size() < VOTERS) addAnother(leader, names(), VOTERS);
+        if (members.size() < VOTERS) addAnother(leader, names(), VoterCandidates.ANY_CROWDING);
         else if (members.stream().allMatch(voter -> voter.filled() && voter.heardAt == world.now())) spread(leader);
     }
 
@@ -112,7 +112,7 @@ final class Voters {
         candidates
                 .surplus(voters, leader.name)
                 .ifPresent(surplus -> replace(
-                        members.get(voters.indexOf(surplus.name())), leader, candidates.neighbours(surplus, voters)));
+                        members.get(voters.indexOf(surplus.name())), leader, candidates.crowding(surplus, voters)));
     }
 
     private boolean replace(Voter voter, Server leader, int crowd) {
@@ -139,11 +139,11 @@ final class Voters {
         return lost() ? "the control group has no quorum, and waits for " + awaited() : "";
     }
 
-    /** @param crowd the new voter's failure domain must have fewer of the others than this */
+    /** @param crowd the new voter's crowding by the others must be less than this */
     private boolean addAnother(Server leader, List<String> others, int crowd) {
         Optional<Server> spare = candidates.free(names()).stream()
-                .filter(node -> candidates.neighbours(node, others) < crowd)
-                .sorted(Comparator.comparingInt(node -> candidates.neighbours(node, others)))
+                .filter(node -> candidates.crowding(node, others) < crowd)
+                .sorted(Comparator.comparingInt(node -> candidates.crowding(node, others)))
                 .map(node -> world.serverAt(node.address()))
                 .filter(server -> !retired.contains(server) && reaches(leader, server))
                 .findFirst();

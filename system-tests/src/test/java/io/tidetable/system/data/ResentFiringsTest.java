@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.client.EventBatch;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
@@ -35,7 +36,12 @@ class ResentFiringsTest {
             });
             var mutes = job.table("mutes");
             var muted = mutes.bool("muted");
-            mutes.timer("lifts_at").onFire("lift", (_, row, _) -> {
+            var lifts = mutes.timer("lifts_at");
+            var verdicts = job.source("verdicts");
+            verdicts.keyBy(verdicts.key("key")).fold("forGood", mutes, (_, row, _) -> {
+                if (row.timer(lifts) != 0) row.cancelTimer(lifts);
+            });
+            lifts.onFire("lift", (_, row, _) -> {
                 if (mended == 0) throw new IllegalStateException("a bug");
                 row.set(muted, false);
             });
@@ -47,9 +53,12 @@ class ResentFiringsTest {
         try (var dev = DevCluster.start(dir, Mutes.class);
                 Tidetable client = dev.connect()) {
             Session session = client.session();
-            for (String who : List.of("ann", "bob", "eve", "joe"))
+            for (String who : List.of("ann", "bob", "eve", "joe", "sue"))
                 session.update(Update.of("mutes", who).set("muted", true).set("lifts_at", 1));
-            await().atMost(Duration.ofMinutes(1)).until(() -> lettersIn(dir) == 4);
+            await().atMost(Duration.ofMinutes(1)).until(() -> lettersIn(dir) == 5);
+            var verdict = new EventBatch(client.source("verdicts")).set(0, "sue");
+            verdict.endEvent();
+            client.send("verdicts", 0, verdict).join();
             session.update(Update.of("mutes", "joe").set("lifts_at", 0));
             session.update(Update.of("mutes", "bob").delete());
             session.update(Update.of("mutes", "eve").set("lifts_at", System.currentTimeMillis() + 86_400_000));
@@ -57,12 +66,17 @@ class ResentFiringsTest {
 
             Run resend = Run.in(dir, "dead-letters", "resend");
             assertThat(resend.json().get("outdated").asInt()).isEqualTo(3);
-            assertThat(resend.err()).contains("3 firings of stage 'lift' did nothing");
+            assertThat(resend.err()).contains("3 firings of stage 'lift' did nothing", "kept 1 of stage 'lift'", "a fold has found");
+            assertThat(resend.json().get("kept").asInt()).isOne();
             session.sync();
             assertThat(session.get("mutes", "ann").row().getBoolean("muted")).isFalse();
             assertThat(session.get("mutes", "bob").row()).isNull();
             assertThat(session.get("mutes", "eve").row().getBoolean("muted")).isTrue();
             assertThat(session.get("mutes", "joe").row().getBoolean("muted")).isTrue();
+            assertThat(session.get("mutes", "sue").row().getBoolean("muted")).isTrue();
+            assertThat(Run.in(dir, "dead-letters", "resend", "--out-of-order").json().get("resent").asInt()).isOne();
+            session.sync();
+            assertThat(session.get("mutes", "sue").row().getBoolean("muted")).isFalse();
             assertThat(lettersIn(dir)).isZero();
 
             session.update(Update.of("accounts", "ann").set("bans", 13));

@@ -24,8 +24,11 @@ class RunningLookUpTest {
             var video = plays.key("video");
             var at = plays.integer("at");
             var videos = job.table("videos");
-            plays.keyBy(video).fold(job.parameter("writer", "count"), videos, (_, _, _) -> {});
-            var inTurn = plays.keyBy(video).inEventTime(plays.eventTime(at, Duration.ZERO), at);
+            var clock = plays.eventTime(at, Duration.ZERO);
+            var byVideo = plays.keyBy(video);
+            (job.intParameter("waits", 0) == 1 ? byVideo.inEventTime(clock, at) : byVideo)
+                    .fold(job.parameter("writer", "count"), videos, (_, _, _) -> {});
+            var inTurn = plays.keyBy(video).inEventTime(clock, at);
             (job.intParameter("asks", 1) == 1 ? inTurn.allowingLaterWrites() : inTurn)
                     .lookUp("join", videos, (play, _, context) -> context.emit(play))
                     .keyBy(video)
@@ -34,7 +37,7 @@ class RunningLookUpTest {
     }
 
     @Test
-    void itCanBeDeployedAgainAndRestoredButGetsNoNewWriter(@TempDir Path folder) throws IOException {
+    void itCanBeDeployedAgainRolledBackToAndRestoredButGetsNoNewWriter(@TempDir Path folder) throws IOException {
         Path first = Files.createDirectory(folder.resolve("first"));
         Path second = Files.createDirectory(folder.resolve("second"));
         String backup = folder.resolve("backup").toString();
@@ -42,6 +45,8 @@ class RunningLookUpTest {
             Run.in(first, "job", "deploy", "--param=asks=0").json();
             assertThat(Run.in(first, "job", "deploy", "--param=writer=other").error())
                     .contains("allowingLaterWrites");
+            Run.in(first, "job", "deploy", "--param=waits=1").json();
+            Run.in(first, "job", "rollback", "main").json();
             Run.in(first, "backup", backup).json();
         }
         try (var _ = DevCluster.start(second, ResentFiringsTest.Mutes.class)) {

@@ -21,7 +21,7 @@ import java.util.Arrays;
  *
  * @param source the source by whose fields the batch is packed
  * @param outOfOrder whether the user accepts that the record may undo a newer one. Otherwise a change stays a letter, and so does a
- *     firing that left no mark in its row.
+ *     firing that left no mark in its row, or whose mark a fold has read.
  */
 public record Resent(byte[] key, String stage, String source, BatchKind kind, boolean outOfOrder) {
     /** Added to the kind's ordinal. */
@@ -45,6 +45,10 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
     /** The cause of the letter that a timer's firing leaves if it is sent again too late. */
     public static final String OUTDATED_FIRING =
             "the timer has been set anew or its row is gone, so the firing did nothing";
+
+    /** The cause of the letter that a firing becomes again, if it needs {@link #outOfOrder} and lacks it. */
+    public static final String DOUBTFUL_FIRING =
+            "the firing failed, and a fold has found its timer not set since, so it may no longer be wanted";
 
     public Resent(byte[] key, String stage, String source, BatchKind kind) {
         this(key, stage, source, kind, false);

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  * The cursor has 53 bits, since some Redis clients hold it in a double, and a rounded one would leave rows out:
  *
  * <pre>
- * | the epoch's low bits, mixed with the job's id: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 34 | the job's slot: 4 |
+ * | the epoch's low bits, mixed with the job and the table: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 34 | the job's slot: 4 |
  * </pre>
  *
  * So a page ends only at a multiple of {@link #step}.
@@ -41,7 +41,8 @@ public final class Lister {
     private static final int SLOT_BITS = 4;
     private static final int PLACE_BITS = 34;
     private static final int EPOCH_SHIFT = PLACE_BITS + SLOT_BITS;
-    private static final long EPOCH_MASK = (1 << 15) - 1;
+    private static final int EPOCH_BITS = 15;
+    private static final long EPOCH_MASK = (1 << EPOCH_BITS) - 1;
     private static final Duration LEASE = Duration.ofSeconds(60);
     /** A filter that few rows pass must not keep its caller waiting, so a page asks for no more rows after this time. */
     private static final Duration PAGE_TIME = Duration.ofSeconds(1);
@@ -103,7 +104,7 @@ public final class Lister {
         if ((cursor & (1 << SLOT_BITS) - 1) != slot(calls))
             throw new RefusedException(
                     Refusal.EPOCH_GONE, "this cursor is from a listing of another job: start again without a cursor");
-        long epoch = resume(calls, (cursor >>> EPOCH_SHIFT) ^ salt(calls));
+        long epoch = resume(calls, (cursor >>> EPOCH_SHIFT) ^ salt(calls, calls.topology().table(query.table())));
         var pinned = new Request.Query.Pinned(Request.Pin.ofListings(epoch));
         return new Lister(calls, query, keep, pinned, epoch, place).fill(query.limit());
     }
@@ -152,9 +153,13 @@ public final class Lister {
                 .orElse(0);
     }
 
-    /** A job may have the slot of a removed one. With this, that job's cursor names an epoch that this job is most unlikely to keep. */
-    private static long salt(QueryCalls calls) {
-        return calls.dispatcher().view().job().isMain() ? 0 : calls.topology().cluster() & EPOCH_MASK;
+    /**
+     * With this, a cursor of another table, or of a removed job that had this slot, names an epoch that is most unlikely to be kept. The
+     * table's number is reversed, so that the epoch is far from the true one: by a multiple of 512 in a job of 64 tables.
+     */
+    private static long salt(QueryCalls calls, Schema table) {
+        long job = calls.dispatcher().view().job().isMain() ? 0 : calls.topology().cluster();
+        return (job ^ (Long.reverse(table.number()) >>> (Long.SIZE - EPOCH_BITS))) & EPOCH_MASK;
     }
 
     /** How many ranks one value of the cursor covers: 1 up to 4 partitions, and 1,024 with 4,096. */
@@ -200,7 +205,7 @@ public final class Lister {
     }
 
     private long cursor() {
-        return ((epoch & EPOCH_MASK) ^ salt(calls)) << EPOCH_SHIFT | (place / step) << SLOT_BITS | slot(calls);
+        return ((epoch & EPOCH_MASK) ^ salt(calls, table)) << EPOCH_SHIFT | (place / step) << SLOT_BITS | slot(calls);
     }
 
     /** Returns whether the page has room for more. */
@@ -282,6 +287,6 @@ public final class Lister {
 
     private static RefusedException gone() {
         return new RefusedException(
-                Refusal.EPOCH_GONE, "this listing's epoch is no longer kept: start again without a cursor");
+                Refusal.EPOCH_GONE, "this listing's epoch is no longer kept, or the cursor is from another table: start again without a cursor");
     }
 }

@@ -1,6 +1,7 @@
 package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
@@ -27,12 +28,11 @@ public record Candidate(NextVersion.Kind kind, JobSpec job, Optional<Supplier<Ca
         Supplier<Runnable> work = () -> {
             try {
                 Optional<Catalog> before = previous.map(Supplier::get);
-                Catalog catalog = context.ports()
-                        .engine()
-                        .describe(
-                                job,
-                                before.map(old -> FieldAnswers.noted(old, dropped))
-                                        .orElse(null));
+                Optional<Catalog> answered = before.map(old -> FieldAnswers.noted(old, dropped));
+                Engine engine = context.ports().engine();
+                Catalog catalog = kind == NextVersion.Kind.ROLLBACK
+                        ? engine.describeAgain(job, answered.orElseThrow())
+                        : engine.describe(job, answered.orElse(null));
                 Optional<String> misfit = FieldAnswers.misfit(catalog, dropped);
                 if (misfit.isPresent()) throw new IllegalArgumentException(misfit.get());
                 var next = new NextVersion(kind, job, catalog, before, dropped);

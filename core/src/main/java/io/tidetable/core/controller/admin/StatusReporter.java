@@ -78,7 +78,7 @@ public final class StatusReporter {
         Status.Partitions partitions = partitions(state, counts, nodes, context.tuning());
         long lagNanos = context.now() - freshness.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
-        List<Problem> all = new ArrayList<>(nodeProblems(awaited));
+        List<Problem> all = new ArrayList<>(nodeProblems(awaited, counts.fewestHosts()));
         if (partitions.recovering() > 0)
             all.add(Problem.Code.RECOVERING.fault(partitions.recovering() + " partitions are recovering"));
         if (partitions.shortOfCopies() > 0)
@@ -138,7 +138,7 @@ public final class StatusReporter {
     }
 
     /** What is wrong with the number of nodes, and with the voters. */
-    private List<Problem> nodeProblems(Set<String> awaited) {
+    private List<Problem> nodeProblems(Set<String> awaited, int fewestCopyHosts) {
         ClusterState state = context.state();
         ControlLog controlLog = context.ports().controlLog();
         List<Problem> problems = new ArrayList<>();
@@ -148,9 +148,7 @@ public final class StatusReporter {
         if (state.members().size() < Planner.MIN_NODES && !controlLog.hasOneNode())
             problems.add(Problem.Code.TOO_FEW_NODES.fault("only %d nodes are up, and the promises need %d"
                     .formatted(state.members().size(), Planner.MIN_NODES)));
-        Machines.shortage(state.members().stream()
-                        .map(member -> member.peer().address())
-                        .toList())
+        Machines.shortage(state.members().stream().map(Member::peer).toList(), controlLog.voters(), fewestCopyHosts)
                 .map(Problem.Code.TOO_FEW_NODES::note)
                 .ifPresent(problems::add);
         Drains.stuck(state, controlLog.voters())

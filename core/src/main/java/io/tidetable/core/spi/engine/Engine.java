@@ -23,6 +23,9 @@ public interface Engine {
      */
     Catalog describe(JobSpec job, @Nullable Catalog previous);
 
+    /** As {@link #describe}, for a version that has run here before. It is spared the rules that only new versions must meet. */
+    Catalog describeAgain(JobSpec job, Catalog previous);
+
     /** The duties of a running job whose catalog does not list them. A job that cannot be loaded has none. Any thread. */
     List<Duty> duties(JobSpec job, Catalog catalog);
 
