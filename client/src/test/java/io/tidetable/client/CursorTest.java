@@ -79,11 +79,14 @@ class CursorTest {
             cluster.epoch.set(EPOCH);
             cluster.catalog = new Catalog(
                     1,
-                    tables.stream().map(name -> new Catalog.Table(name, FakeCluster.ROW_FIELDS, 0)).toList(),
+                    tables.stream()
+                            .map(name -> new Catalog.Table(name, FakeCluster.ROW_FIELDS, 0))
+                            .toList(),
                     List.of());
             cluster.script = got -> {
                 if (got.request() instanceof Request.Query scan)
-                    got.reply(id -> isKept(scan.at()) ? slice(scan) : new Reply.Refused(id, Refusal.EPOCH_GONE, "gone"));
+                    got.reply(
+                            id -> isKept(scan.at()) ? slice(scan) : new Reply.Refused(id, Refusal.EPOCH_GONE, "gone"));
                 else if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
                 else got.reply(id -> new Reply.AtEpoch(id, EPOCH));
             };
@@ -91,8 +94,12 @@ class CursorTest {
             long cursor = client.list("t1", row -> true, 3, Listing.NO_CURSOR).cursor();
 
             for (String table : tables)
-                if (table.equals("t1")) assertThat(client.list(table, row -> true, 3, cursor).rows()).isNotEmpty();
-                else assertThatThrownBy(() -> client.list(table, row -> true, 3, cursor)).hasMessageContaining("another table");
+                if (table.equals("t1"))
+                    assertThat(client.list(table, row -> true, 3, cursor).rows())
+                            .isNotEmpty();
+                else
+                    assertThatThrownBy(() -> client.list(table, row -> true, 3, cursor))
+                            .hasMessageContaining("another table");
         }
     }
 

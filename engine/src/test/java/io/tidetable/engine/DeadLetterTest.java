@@ -358,10 +358,12 @@ class DeadLetterTest {
             Source bans = job.follow("bans");
             StringField key = bans.key("key");
             IntegerField banned = bans.integer("banned");
-            Flow flow = broken == 1 ? bans : bans.filter(ban -> {
-                if (broken == 0 && ban.get(banned) == 1) throw new IllegalStateException("a bug");
-                return true;
-            });
+            Flow flow = broken == 1
+                    ? bans
+                    : bans.filter(ban -> {
+                        if (broken == 0 && ban.get(banned) == 1) throw new IllegalStateException("a bug");
+                        return true;
+                    });
             for (int step : List.of(1, 2)) {
                 Table mirror = job.table("mirror" + step);
                 IntegerField blocked = mirror.integer("blocked");
@@ -382,8 +384,13 @@ class DeadLetterTest {
     @ValueSource(ints = {0, 1, 2})
     void aRecordOfAFollowedOutputStaysALetterUntilItsOrderIsAccepted(int broken) {
         try (Rig rig = new Rig(following(broken), 4, 2)) {
-            rig.send("bans", Packing.pack("ann", 1L)).send("own", Packing.pack("bob")).commit();
-            assertThat(rig.scan("dead_letters", rig.send("bans", Packing.pack("ann", 0L)).commit())).hasSize(2);
+            rig.send("bans", Packing.pack("ann", 1L))
+                    .send("own", Packing.pack("bob"))
+                    .commit();
+            assertThat(rig.scan(
+                            "dead_letters",
+                            rig.send("bans", Packing.pack("ann", 0L)).commit()))
+                    .hasSize(2);
             rig.deploy(following(-1));
 
             assertThat(rig.scan("dead_letters", resend(rig).commit())).hasSize(1);

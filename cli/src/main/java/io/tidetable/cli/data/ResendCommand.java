@@ -148,9 +148,12 @@ public final class ResendCommand extends OneJobCommand {
             });
         }
         // Those were sent, and have come back as new letters.
-        List<DeadLetter> returned = left.doubtful.stream().filter(letter -> letter.timeMillis() > lastMillis).toList();
+        List<DeadLetter> returned = left.doubtful.stream()
+                .filter(letter -> letter.timeMillis() > lastMillis)
+                .toList();
         for (List<DeadLetter> firings : byOrigin(returned))
-            remark("kept " + describe(firings) + ": " + LetterOrder.doubtOfFirings(firings.getFirst().stage()));
+            remark("kept " + describe(firings) + ": "
+                    + LetterOrder.doubtOfFirings(firings.getFirst().stage()));
         resent = Math.max(0, resent - returned.size());
         int kept = left.letters.size() + returned.size();
         String summary = "sent " + resent + " dead letters again";

@@ -92,7 +92,8 @@ final class VoterReplacement {
         Candidate surplus = candidates.surplus(voters, self.node()).orElse(null);
         if (surplus == null) return Map.of();
         Voter voter = voterSet.voters().get(voters.indexOf(surplus.name()));
-        List<String> others = voters.stream().filter(name -> !name.equals(surplus.name())).toList();
+        List<String> others =
+                voters.stream().filter(name -> !name.equals(surplus.name())).toList();
         return pickSpare(spares, voterSet, others, candidates.crowding(surplus, voters))
                 .map(spare -> Map.of(voter, spare))
                 .orElse(Map.of());

@@ -72,7 +72,10 @@ final class VoterSpreadTest {
         run(20_000);
         List<ModelMachine> spread = voters();
 
-        assertThat(spread).hasSize(5).map(voter -> voter.address.split(":", -1)[0]).doesNotHaveDuplicates();
+        assertThat(spread)
+                .hasSize(5)
+                .map(voter -> voter.address.split(":", -1)[0])
+                .doesNotHaveDuplicates();
         for (int second = 0; second < 30; second++) {
             run(1000);
             assertThat(voters()).isEqualTo(spread);

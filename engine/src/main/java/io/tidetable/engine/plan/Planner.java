@@ -7,8 +7,8 @@ import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.catalog.OutputFloors;
-import io.tidetable.wire.timer.FailureMark;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.timer.FailureMark;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -115,7 +115,8 @@ public final class Planner {
             stages.add(
                     builtIn(stages.size(), imports.table(), new Shape(imports.name(), Deadlines.insert(fields, 1)), 0));
         }
-        List<String> followed = catalog.feeds().followed().stream().map(Feed::source).toList();
+        List<String> followed =
+                catalog.feeds().followed().stream().map(Feed::source).toList();
         for (DeclaredSource source : job.all(DeclaredSource.class))
             inlets.set(
                     catalog.sourceIndex(source.name),

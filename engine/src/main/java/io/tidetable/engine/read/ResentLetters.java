@@ -82,14 +82,16 @@ final class ResentLetters {
     /** A change was made before its row's later ones, and would arrive after them. Only the job's author knows if that does harm. */
     private boolean mayUndoNewer(Resent letter, Taker taker) {
         // If a firing left no mark, its row cannot show whether the timer has been set and cleared since.
-        return ofChanges.get(taker.source) || (retries.containsKey(taker.source) && !FailureMark.wasLeftBy(letter.key()));
+        return ofChanges.get(taker.source)
+                || (retries.containsKey(taker.source) && !FailureMark.wasLeftBy(letter.key()));
     }
 
     /** The stage that takes the letter in place of its source, if it is a firing whose order the user has accepted. */
     Optional<Plan.Stage> stageOfFiringOutOfOrder(Resent letter, Taker taker) {
         return Optional.ofNullable(retries.get(taker.source))
                 .filter(_ -> letter.outOfOrder())
-                .map(retry -> plan.stages().get(FailureMark.wasLeftBy(letter.key()) ? retry.ifMarkedOrRead() : retry.ifCleared()));
+                .map(retry -> plan.stages()
+                        .get(FailureMark.wasLeftBy(letter.key()) ? retry.ifMarkedOrRead() : retry.ifCleared()));
     }
 
     /** Whether the letter has an event, between those addresses, that gives a replaced field alone. */

@@ -29,7 +29,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -298,7 +297,8 @@ final class Exchange implements Call {
     private String tokens() {
         if (!head.headers().contains(SESSION)) return "";
         List<String> headers = head.headers().getAll(SESSION);
-        if (headers.size() == 1 && !headers.getFirst().contains(",")) return headers.getFirst().strip();
+        if (headers.size() == 1 && !headers.getFirst().contains(","))
+            return headers.getFirst().strip();
         return headers.stream()
                 .flatMap(header -> Arrays.stream(header.split(",", -1)))
                 .map(String::strip)

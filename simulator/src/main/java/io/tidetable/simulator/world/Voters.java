@@ -101,7 +101,8 @@ final class Voters {
                     return;
                 }
             }
-            if (world.now() - voter.heardAt > REPLACE_NANOS && replace(voter, leader, VoterCandidates.ANY_CROWDING)) return;
+            if (world.now() - voter.heardAt > REPLACE_NANOS && replace(voter, leader, VoterCandidates.ANY_CROWDING))
+                return;
         }
         if (members.size() < VOTERS) addAnother(leader, names(), VoterCandidates.ANY_CROWDING);
         else if (members.stream().allMatch(voter -> voter.filled() && voter.heardAt == world.now())) spread(leader);

@@ -66,7 +66,8 @@ class ResentFiringsTest {
 
             Run resend = Run.in(dir, "dead-letters", "resend");
             assertThat(resend.json().get("outdated").asInt()).isEqualTo(3);
-            assertThat(resend.err()).contains("3 firings of stage 'lift' did nothing", "kept 1 of stage 'lift'", "a fold has found");
+            assertThat(resend.err())
+                    .contains("3 firings of stage 'lift' did nothing", "kept 1 of stage 'lift'", "a fold has found");
             assertThat(resend.json().get("kept").asInt()).isOne();
             session.sync();
             assertThat(session.get("mutes", "ann").row().getBoolean("muted")).isFalse();
@@ -74,7 +75,11 @@ class ResentFiringsTest {
             assertThat(session.get("mutes", "eve").row().getBoolean("muted")).isTrue();
             assertThat(session.get("mutes", "joe").row().getBoolean("muted")).isTrue();
             assertThat(session.get("mutes", "sue").row().getBoolean("muted")).isTrue();
-            assertThat(Run.in(dir, "dead-letters", "resend", "--out-of-order").json().get("resent").asInt()).isOne();
+            assertThat(Run.in(dir, "dead-letters", "resend", "--out-of-order")
+                            .json()
+                            .get("resent")
+                            .asInt())
+                    .isOne();
             session.sync();
             assertThat(session.get("mutes", "sue").row().getBoolean("muted")).isFalse();
             assertThat(lettersIn(dir)).isZero();

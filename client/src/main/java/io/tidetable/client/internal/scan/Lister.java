@@ -104,7 +104,8 @@ public final class Lister {
         if ((cursor & (1 << SLOT_BITS) - 1) != slot(calls))
             throw new RefusedException(
                     Refusal.EPOCH_GONE, "this cursor is from a listing of another job: start again without a cursor");
-        long epoch = resume(calls, (cursor >>> EPOCH_SHIFT) ^ salt(calls, calls.topology().table(query.table())));
+        long epoch = resume(
+                calls, (cursor >>> EPOCH_SHIFT) ^ salt(calls, calls.topology().table(query.table())));
         var pinned = new Request.Query.Pinned(Request.Pin.ofListings(epoch));
         return new Lister(calls, query, keep, pinned, epoch, place).fill(query.limit());
     }
@@ -158,7 +159,8 @@ public final class Lister {
      * table's number is reversed, so that the epoch is far from the true one: by a multiple of 512 in a job of 64 tables.
      */
     private static long salt(QueryCalls calls, Schema table) {
-        long job = calls.dispatcher().view().job().isMain() ? 0 : calls.topology().cluster();
+        long job =
+                calls.dispatcher().view().job().isMain() ? 0 : calls.topology().cluster();
         return (job ^ (Long.reverse(table.number()) >>> (Long.SIZE - EPOCH_BITS))) & EPOCH_MASK;
     }
 
@@ -287,6 +289,7 @@ public final class Lister {
 
     private static RefusedException gone() {
         return new RefusedException(
-                Refusal.EPOCH_GONE, "this listing's epoch is no longer kept, or the cursor is from another table: start again without a cursor");
+                Refusal.EPOCH_GONE,
+                "this listing's epoch is no longer kept, or the cursor is from another table: start again without a cursor");
     }
 }

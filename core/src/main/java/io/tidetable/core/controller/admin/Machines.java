@@ -30,11 +30,14 @@ final class Machines {
         List<String> hosts = members.stream().map(Peer::host).distinct().toList();
         if (hosts.size() == members.size() || hosts.stream().allMatch(LOOPBACK.asMatchPredicate()))
             return Optional.empty();
-        int fewestVoterHosts = fewestWithQuorum(members.stream().filter(member -> voters.contains(member.name())).toList());
+        int fewestVoterHosts = fewestWithQuorum(members.stream()
+                .filter(member -> voters.contains(member.name()))
+                .toList());
         int fatal = Math.min(fewestVoterHosts, fewestCopyHosts);
         if (fatal > PROMISED_LOSSES) return Optional.empty();
         String cure = hosts.size() < Planner.MIN_NODES
-                ? "The %d nodes run only on %s, and the promises need %d machines".formatted(members.size(), hosts, Planner.MIN_NODES)
+                ? "The %d nodes run only on %s, and the promises need %d machines"
+                        .formatted(members.size(), hosts, Planner.MIN_NODES)
                 : "If that lasts, give each machine a domain of its own";
         return Optional.of("%s %s. That loss would stop the cluster, and can lose data if the disks are lost too. %s"
                 .formatted(

@@ -16,7 +16,13 @@ import java.util.Map;
  * @param fewestHosts the least number of machines that have all three copies of some partition
  */
 record PartitionCounts(
-        long version, Map<String, int[]> places, List<Integer> owners, int recovering, int shortOfCopies, int moving, int fewestHosts) {
+        long version,
+        Map<String, int[]> places,
+        List<Integer> owners,
+        int recovering,
+        int shortOfCopies,
+        int moving,
+        int fewestHosts) {
     static PartitionCounts of(ClusterState state) {
         Map<String, int[]> places = new HashMap<>();
         int recovering = 0;
@@ -29,7 +35,8 @@ record PartitionCounts(
             for (int place = 0; place < replicaSet.size(); place++)
                 places.computeIfAbsent(replicaSet.get(place).name(), _ -> new int[ReplicaSet.SIZE])[place]++;
             if (replicaSet.size() == ReplicaSet.SIZE)
-                fewestHosts = Math.min(fewestHosts, (int) replicaSet.stream().map(Peer::host).distinct().count());
+                fewestHosts = Math.min(fewestHosts, (int)
+                        replicaSet.stream().map(Peer::host).distinct().count());
             boolean moves = state.movesAsPlanned(partition);
             if (moves || placement.hasTransferTarget()) moving++;
             if (moves) continue;

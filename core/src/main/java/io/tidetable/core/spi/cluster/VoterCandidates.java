@@ -47,7 +47,9 @@ public final class VoterCandidates {
     public int crowding(Candidate node, Collection<String> voters) {
         List<Candidate> neighbours = neighbours(node, voters);
         String host = Peer.hostOf(node.address);
-        long onHost = neighbours.stream().filter(other -> Peer.hostOf(other.address).equals(host)).count();
+        long onHost = neighbours.stream()
+                .filter(other -> Peer.hostOf(other.address).equals(host))
+                .count();
         return neighbours.size() * ControlLog.VOTERS + (int) onHost;
     }
 
@@ -68,7 +70,8 @@ public final class VoterCandidates {
         return among(voters)
                 .filter(voter -> {
                     int neighbours = neighbours(voter, voters).size();
-                    return neighbours + 1 > ControlLog.VOTERS / 2 && mayGiveWay(voter, voters, neighbours * ControlLog.VOTERS);
+                    return neighbours + 1 > ControlLog.VOTERS / 2
+                            && mayGiveWay(voter, voters, neighbours * ControlLog.VOTERS);
                 })
                 .map(Candidate::domain)
                 .findFirst();
@@ -76,7 +79,8 @@ public final class VoterCandidates {
 
     /** Whether a free candidate, in the voter's place, would be less crowded than that. */
     private boolean mayGiveWay(Candidate voter, Collection<String> voters, int crowding) {
-        List<String> others = voters.stream().filter(name -> !name.equals(voter.name)).toList();
+        List<String> others =
+                voters.stream().filter(name -> !name.equals(voter.name)).toList();
         return crowding > 0 && free(voters).stream().anyMatch(node -> crowding(node, others) < crowding);
     }
 

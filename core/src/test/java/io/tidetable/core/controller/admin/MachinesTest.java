@@ -22,7 +22,8 @@ class MachinesTest {
         "a:1 b:1 c:1 d:1 e:1 a:2,     2, two machines have all copies of a partition, a domain of its own",
         "a:1 b:1 c:1 d:1 e:1 a:2 a:3, 1, one machine has all copies of a partition, a domain of its own"
     })
-    void nodesThatShareMachinesAreToldWhichLossCostsData(String addresses, int fewestCopyHosts, String danger, String cure) {
+    void nodesThatShareMachinesAreToldWhichLossCostsData(
+            String addresses, int fewestCopyHosts, String danger, String cure) {
         assertThat(shortage(addresses, fewestCopyHosts).orElseThrow()).contains(danger, "lose data", cure);
     }
 
@@ -39,7 +40,9 @@ class MachinesTest {
     }
 
     private static Optional<String> shortage(String addresses, int fewestCopyHosts) {
-        List<Peer> nodes = Stream.of(addresses.split(" ")).map(address -> new Peer(address, 1, address)).toList();
+        List<Peer> nodes = Stream.of(addresses.split(" "))
+                .map(address -> new Peer(address, 1, address))
+                .toList();
         return Machines.shortage(nodes, nodes.stream().limit(5).map(Peer::name).toList(), fewestCopyHosts);
     }
 }
