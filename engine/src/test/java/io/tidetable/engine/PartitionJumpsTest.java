@@ -521,7 +521,7 @@ class PartitionJumpsTest {
     void aPartitionWithOnlySuchDatesHoldsNoOtherBack() {
         for (int second = 0; second < 20; second++) {
             readStamped(NOON, NOON + 6 * HOUR);
-            read("right", NOON + second * 1000).commit();
+            read("right", NOON + second * 1000L).commit();
         }
         assertThat(watermarkAfter(0)).isEqualTo(NOON + 19_000 - LATENESS);
     }
