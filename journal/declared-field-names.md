@@ -29,6 +29,9 @@ A packed event does not say which fields were given. So with both names, the fir
 - **`status` looks at the letters themselves.** A mark in the partition's state would not know of a resend or a delete. Each node searches the letters when it starts reading and after it has made one, and then watches the one that it found.
 - **The flags travel as duties,** like those of `--drop`, so no message has changed. They are written into the previous catalog before the job is described, so the engine treats flags and code alike.
 
+- **A null does not excuse a replaced value.** At first it did, as in 0.8.0, where it was the only way to say that two fields are unrelated. But [exports and schemas with both fields](bugs/fields-replaced-value-beside-null.md) write that null by themselves. It still excuses a pair that was only inferred.
+- **A replaced name that no job has declared gets no place.** Its type is unknown, and a place with a guessed type would bar a later job that declares the name. The readers report such a name instead.
+
 ## Clusters and clients of 0.8.0
 
 - A field that 0.8.0 dropped has no answer, so it keeps 0.8.0's protection until a deploy gives one: it counts as replaced by each field that was added later, and `missing` still denies those pairs and no others. The first design stored the pairs, and asked about such fields whenever a source gained a field. That also hit every cluster whose default job had been exchanged before any input, and left that job's fields without protection meanwhile.

@@ -4,7 +4,7 @@ Up to 0.8.0 the known issues had three rows about `ingest` and files. One was a 
 
 ## The definition
 
-Two files are the same if they have the same absolute path, and the later one begins with all the bytes that were read of the earlier one. Every other file is new input. [The manual](../docs/data.md#moved-edited-and-rotated-files) states this once.
+Two files are the same if they have the same real path, and the later one begins with all the bytes that were read of the earlier one. Every other file is new input. [The manual](../docs/data.md#moved-edited-and-rotated-files) states this once.
 
 `ingest` sees a command line, a file with its metadata, and the cluster. If two histories agree in all three and need different rows, every program gives wrong rows for one of them, or refuses both.
 
@@ -24,6 +24,10 @@ Refusing both is not open to us. The command's contract says that a grown file g
 One input does tell them apart: `--apply-whole`, by which the user says that all events are new. 0.8.0 skipped the first events even then. Now that run is refused, and names `--stream`. Applying the whole file was rejected, because a script that repeats the flag on a growing log would count every event again on each run.
 The flag is still taken if the file's bytes are unchanged, so that a retry is safe. That run applies nothing twice, and says so.
 
+## Links and pipes
+
+The first version of this page took the path as the user typed it. That was wrong, because a link's target and a pipe's lack of a path are part of the input. See [the bug](bugs/files-other-file-behind-same-name.md).
+
 ## A part, or a reordered copy, under another path
 
 `monday.csv` holds the lines `ann`, `bob` and `cat`, and has been ingested. `other.csv` holds `cat`, `bob` and `ann`, or only `bob`.
@@ -36,6 +40,8 @@ The flag is still taken if the file's bytes are unchanged, so that a retry is sa
 A shell writes either file with the same calls. Events need no id and no time, so nothing in a line says which it is. The second history is ordinary: votes, attendance lists and plays without a time all repeat.
 
 Refusing both means refusing each file that shares a line with any earlier file, since a part may be a single line. That needs a record of every line for ever, and would put a flag on nearly every file of such a source. A user who gives the flag on every run is protected by nothing.
+
+That cost holds for parts only, as a model testing the clients pointed out. A whole copy in another order could be refused cheaply, by a sum of each file's line hashes. The two histories would still look alike, so this would be one more guard, and a sorted copy less one line would pass it. We have chosen to add no more guards. **A sorted copy under another path is applied again.**
 
 So a new file is a new batch, as a new `POST` is. Exactly-once holds for running the same file again.
 

@@ -10,6 +10,8 @@ import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.batch.Packing;
 import io.tidetable.wire.batch.TimeRules;
 import io.tidetable.wire.catalog.Rename;
+import io.tidetable.wire.names.FormerName;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +27,9 @@ public final class EventBatch {
     private static final int UNSET = -1;
     private static final int NULL = -2;
 
+    /** A dropped field's value that does not fit it, and is not packed. */
+    private static final int UNFIT = -3;
+
     private final Schema source;
     private final BatchKind kind;
     private final long kafkaFormat;
@@ -35,10 +40,15 @@ public final class EventBatch {
     private final int[] ends;
     private final boolean[] given;
     private final BitSet nulls = new BitSet(0);
-    /** How many events since the last {@link #clear} have named the field. */
+    /** How many events since the last {@link #clear} have given the field a value. */
     private final int[] named;
 
     private final Rename[] renames;
+    private final List<FormerName> replacements;
+
+    /** The replaced names without a number under which the open event has values. */
+    private final List<String> replacedGiven = new ArrayList<>();
+
     private final int[] required;
     private final int mostEventBytes;
     private int count;
@@ -86,6 +96,9 @@ public final class EventBatch {
                 .filter(field -> source.fields().get(field).required())
                 .toArray();
         renames = source.dropped().renames().toArray(Rename[]::new);
+        replacements = source.dropped().declared().former().stream()
+                .filter(former -> former.fate() == FormerName.Fate.REPLACED)
+                .toList();
         discardEvent();
     }
 
@@ -202,14 +215,19 @@ public final class EventBatch {
 
     /**
      * For a reader whose value for that field has just been refused. If the job has dropped the field, and no other gets its values, the value no longer has to fit,
-     * and counts as null.
+     * and is left out.
      *
      * @throws RefusedException that refusal, for any other field
      */
     public void forgiveIfDropped(int field, RefusedException refusal) {
         if (!source.isDropped(field) || source.successorOf(field) != field) throw refusal;
-        starts[field] = NULL;
+        starts[field] = UNFIT;
         hasStrayBytes = true;
+    }
+
+    /** For Tidetable's own readers: the event has a value under a replaced name that no job has declared, and that so has no number. */
+    public void giveReplaced(String name) {
+        replacedGiven.add(name);
     }
 
     /** Adds the event. Fields that were not set have their defaults, unless they are required. */
@@ -217,13 +235,14 @@ public final class EventBatch {
         for (Rename rename : renames)
             if (isNamed(rename.dropped()) && !source.underAnyName(rename.successor(), this::isNamed))
                 throw RefusedException.invalid(rename.problem(source.name(), source.fields()));
+        if (!replacements.isEmpty()) refuseLostValue();
         for (int field : required)
             if (starts[field] < 0 && !source.underAnyName(field, name -> starts[name] >= 0))
                 throw RefusedException.invalid("field '" + fields[field].name() + "' is missing");
         boolean inOrder = true;
         for (int i = 0; i < fields.length; i++) {
-            if (starts[i] != UNSET) named[i]++;
-            if (starts[i] == UNSET || starts[i] == NULL) {
+            if (starts[i] >= 0) named[i]++;
+            if (starts[i] < 0) {
                 starts[i] = values.size();
                 values.putDefault(fields[i]);
                 end(i);
@@ -249,6 +268,17 @@ public final class EventBatch {
         discardEvent();
     }
 
+    /** A null does not stand in for the replaced value, because exports write one in every column that a row lacks. */
+    private void refuseLostValue() {
+        for (FormerName pair : replacements) {
+            int old = source.find(pair.name());
+            boolean hasValue =
+                    replacedGiven.contains(pair.name()) || (old >= 0 && (starts[old] >= 0 || starts[old] == UNFIT));
+            if (hasValue && !source.underAnyName(source.field(pair.successor()), this::hasValue))
+                throw RefusedException.invalid(pair.problem(source.name()));
+        }
+    }
+
     /** Every type's default packs to zeros. */
     private boolean isDefault(int field) {
         for (int at = starts[field]; at < ends[field]; at++) if (values.array()[at] != 0) return false;
@@ -269,6 +299,7 @@ public final class EventBatch {
     /** Forgets the fields set since the last event. */
     public void discardEvent() {
         values.clear();
+        replacedGiven.clear();
         hasStrayBytes = false;
         Arrays.fill(starts, UNSET);
     }
@@ -276,6 +307,11 @@ public final class EventBatch {
     /** Whether the field has been set, or named as null, since the last event. */
     public boolean isNamed(int field) {
         return starts[field] != UNSET;
+    }
+
+    /** Whether the field has been set since the last event. */
+    public boolean hasValue(int field) {
+        return starts[field] >= 0;
     }
 
     /** Whether no field has been named since the last event. */

@@ -8,6 +8,7 @@ import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.jobs.Lapse;
+import io.tidetable.wire.names.FormerName;
 import io.tidetable.wire.names.SourceNames;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -69,6 +70,18 @@ public final class Schema {
 
         public Dropped keepingRenames(Predicate<Rename> kept) {
             return new Dropped(names, renames.stream().filter(kept).toList(), lapses, declared, renamed, replaced);
+        }
+
+        /** Without the rule against events that have a replaced name, and lack one of those successors. */
+        private Dropped excusing(Predicate<String> successors, List<Catalog.Field> fields) {
+            List<FormerName> former = declared.former().stream()
+                    .map(each -> each.fate() == FormerName.Fate.REPLACED && successors.test(each.successor())
+                            ? FormerName.ignored(each.name())
+                            : each)
+                    .toList();
+            return new Dropped(names, renames, lapses, new SourceNames(former, declared.optional()), renamed, replaced)
+                    .keepingRenames(pair ->
+                            !successors.test(fields.get(pair.successor()).name()));
         }
 
         public static Dropped in(Catalog catalog, Catalog.Source source) {
@@ -140,6 +153,11 @@ public final class Schema {
 
     public Schema with(Dropped other) {
         return new Schema(job, name, number, fields, firstWidth, other, projection, whole);
+    }
+
+    /** For a sender whose events lack those fields on purpose, although they may have the names that those have replaced. */
+    public Schema excusing(Predicate<String> successors) {
+        return with(dropped.excusing(successors, fields));
     }
 
     /** An output's schema for its records of that epoch. The fields that their job had dropped keep their places, but have no names. */
@@ -267,7 +285,14 @@ public final class Schema {
                     field.mostItems(),
                     field.mostItemBytes()));
         return new Schema(
-                job, name, number, eased, firstWidth, dropped.keepingRenames(rename -> false), Projection.ALL, null);
+                job,
+                name,
+                number,
+                eased,
+                firstWidth,
+                dropped.excusing(successor -> true, fields),
+                Projection.ALL,
+                null);
     }
 
     /** The field's number, or -1. */

@@ -101,7 +101,8 @@ public final class JobTester implements AutoCloseable {
                 new Schema(source, number, declared.fields()).with(Schema.Dropped.in(deployed.catalog, declared));
         EventBatch batch = new EventBatch(schema);
         event.forEach((field, value) -> {
-            if (!schema.dropped().declared().ignores(field)) batch.set(schema.field(field), value);
+            if (schema.find(field) < 0 && schema.dropped().declared().isReplaced(field)) batch.giveReplaced(field);
+            else if (!schema.dropped().declared().ignores(field)) batch.set(schema.field(field), value);
         });
         batch.endEvent();
         partitions.add(number, batch.toBytes());

@@ -49,6 +49,15 @@ class FormerNamesTest {
     }
 
     @Test
+    void aReplacedNameCountsAlsoIfNoJobHasDeclaredIt() {
+        try (var tester = new JobTester(summing(orders -> orders.replaces(orders.integer("dollars"), "cents")))) {
+            assertThatThrownBy(() -> valueOf(tester, Map.of("cents", 500)))
+                    .hasMessageContaining("no longer reads 'cents'");
+            assertThat(valueOf(tester, Map.of("cents", 500, "dollars", 5))).isEqualTo(5);
+        }
+    }
+
+    @Test
     void itsValuesMustMeetTheRulesOfTheField() {
         try (var tester = new JobTester(summing(orders -> orders.formerly(orders.integer("amount", 1), "cents")))) {
             assertThat(valueOf(tester, Map.of("cents", 5))).isEqualTo(5);

@@ -26,6 +26,7 @@ import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Input;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
+import io.tidetable.tools.input.Writers;
 import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Catalog;
@@ -36,6 +37,7 @@ import io.tidetable.wire.jobs.NamedJob;
 import io.tidetable.wire.kind.SourceKind;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,6 +67,11 @@ public final class IngestCommand extends OneJobCommand {
             names = "--finished",
             description = "The input is complete, so a last line without a line end is never held back.")
     private boolean finished;
+
+    @Option(
+            names = "--growing",
+            description = "The input is still being written, so a last line without a line end is always held back.")
+    private boolean growing;
 
     @Option(
             names = "--assume-same",
@@ -99,11 +106,15 @@ public final class IngestCommand extends OneJobCommand {
 
     private boolean hasSent;
 
+    /** Whether the input is a pipe that may come again with more, and no flag says whether it will. */
+    private boolean isEndUnknown;
+
     @Override
     public void run(Tidetable client) throws IOException {
         String stream = isUnnamedInput() ? ProducerOptions.newStreamName(UnfinishedInputs.STREAM_KIND) : streamName;
         if (sameAs != null && (stream != null || applyWhole))
             throw new IllegalArgumentException("--same-as is for a file, without --stream and without --apply-whole");
+        if (finished && growing) throw new IllegalArgumentException("give either --finished or --growing");
         String source =
                 sourceName != null ? sourceName : onlySource(client.map().catalog());
         if (!client.source(source).job().orElseThrow().equals(client.jobId()))
@@ -115,8 +126,9 @@ public final class IngestCommand extends OneJobCommand {
                 && format.remarks(this::remark).skipsBadLines())
             throw new IllegalArgumentException("--skip-bad-lines needs a shorter --stream name, of up to "
                     + StreamNotes.SUBJECT_BYTES + " bytes, to record what it skips. Or take the bad lines out");
+        Extent extent = Extent.whole(lastLine());
         try (Rereadable copy = Rereadable.of(file, named == null || named.hasPast())) {
-            var input = new EventInput(format, file, copy.file(), Extent.whole(lastLine(copy)));
+            var input = new EventInput(format, file, copy.file(), copy.path(), extent);
             for (int readings = 1; ; readings++) {
                 try {
                     ingest(client, missing.excusedIn(client.source(source)), input, named);
@@ -137,9 +149,24 @@ public final class IngestCommand extends OneJobCommand {
         return streamName == null && file.equals(Input.STANDARD);
     }
 
-    private Extent.LastLine lastLine(Rereadable input) {
-        if (streamName != null && !finished) return Extent.LastLine.HALF_WRITTEN;
-        return finished || input.isCopy() ? Extent.LastLine.WHOLE : Extent.LastLine.WHOLE_UNLESS_WRITTEN;
+    private Extent.LastLine lastLine() throws IOException {
+        if (finished) return Extent.LastLine.WHOLE;
+        if (growing) return Extent.LastLine.HALF_WRITTEN;
+        Optional<Writers> writers = Writers.of(file);
+        if (writers.isPresent()) return writers.get();
+        isEndUnknown = streamName != null;
+        return isEndUnknown ? Extent.LastLine.HALF_WRITTEN : Extent.LastLine.WHOLE;
+    }
+
+    /** Refuses an input whose last line was held back, unless a later run is sure to have the rest of it. */
+    private void checkHeldBack(long line) throws IOException {
+        if (isUnnamedInput())
+            throw new IOException("standard input is a file that is still being written, and no later run could send"
+                    + " only its rest. Nothing was applied. Name the file in place of -, or add --finished.");
+        if (isEndUnknown)
+            throw new IOException(
+                    "line " + line + " has no end, and a pipe does not show whether more will follow."
+                            + " Nothing was applied. Add --finished if the input is complete, or --growing to hold that line back.");
     }
 
     /** @param named the stream, unless it is to be found by the file's path and bytes */
@@ -162,10 +189,7 @@ public final class IngestCommand extends OneJobCommand {
         Remarks remarks = format.remarks(this::remark).after(start.takenLines());
         try (Spool spool = new Spool(source)) {
             NewEvents events = NewEvents.read(input, start, spool, remarks);
-            if (remarks.heldBackFrom() > 0 && isUnnamedInput())
-                throw new IOException(
-                        "standard input is a file that is still being written, and no later run could send"
-                                + " only its rest. Nothing was applied. Name the file in place of -, or add --finished.");
+            if (remarks.heldBackFrom() > 0) checkHeldBack(remarks.heldBackFrom());
             boolean anyNew = spool.records() > 0;
             // A field that a deploy adds during the run is no reason to stop half way.
             if (anyNew && !hasSent)
@@ -176,13 +200,17 @@ public final class IngestCommand extends OneJobCommand {
                         remarks,
                         "mend its name, or use --column FIELD=NAME");
             if (anyNew && streams != null) streams.checkNewLines(events, applyWhole);
+            var unfinished = new UnfinishedInputs(client, source, events.firstEvent());
+            if (anyNew && !start.hasEvents()) unfinished.refuseSecondTry(start.stream(), applyWhole);
             if (!found.remark().isEmpty()) remark(found.remark());
             boolean changesState = !start.isPastAll() && (found.adopted() || settles || remarks.skipped() > 0);
             if (streams != null && (anyNew || changesState)) {
                 if (anyNew || start.hasEvents()) streams.record(start, events.firstEvent());
                 else events = events.from(streams.recordWithoutEvents(start));
+                // A second reading in this run is of the same copy.
+                if (input.path().isPipe()) sameAs = events.start().stream();
             }
-            send(client, events);
+            send(client, events, unfinished);
             if (!anyNew && changesState) sendState(client, events, named);
             if (skipped.readable() > 0 && !settles) throw skipped.failure(spool.records());
             summarize(events.start(), spool.records(), remarks);
@@ -190,11 +218,10 @@ public final class IngestCommand extends OneJobCommand {
     }
 
     /** One batch is committed whole or not at all, so only a larger input is listed as unfinished. */
-    private void send(Tidetable client, NewEvents events) throws IOException {
+    private void send(Tidetable client, NewEvents events, UnfinishedInputs unfinished) throws IOException {
         String stream = events.start().stream();
-        var unfinished = new UnfinishedInputs(client, events.spool().source(), events.firstEvent());
         boolean lists = isUnnamedInput() && events.batchEnds().size() > 1;
-        if (lists) unfinished.begin(stream, applyWhole);
+        if (lists) unfinished.begin(stream);
         hasSent |= !events.batchEnds().isEmpty();
         new EventSender(client, events, acceptLate, acceptLeap).send();
         if (lists || (streamName != null && stream.startsWith(UnfinishedInputs.STREAM_KIND + "-")))

@@ -3,6 +3,7 @@ package io.tidetable.client.json;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
+import io.tidetable.wire.names.SourceNames;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,7 +51,13 @@ public final class EventJson {
 
     /** If an object that is left out has one of those paths, the listener hears the paths of its members. */
     public EventJson lookingInto(Set<String> paths, Consumer<String> listener) {
-        return new EventJson(ignored, nesting, new SkippedObjects(paths, listener));
+        return lookingInto(paths, listener, Set.of(), path -> {});
+    }
+
+    /** The same. {@code values} hears of each of the watched paths at which something other than null is left out. */
+    public EventJson lookingInto(
+            Set<String> paths, Consumer<String> listener, Set<String> watched, Consumer<String> values) {
+        return new EventJson(ignored, nesting, new SkippedObjects(paths, listener, watched, values));
     }
 
     /**
@@ -148,7 +155,7 @@ public final class EventJson {
     private void readOther(PlainJson in, MemberNames.Member member, int shift) {
         MemberNames nested = member.nested();
         if (nested == null) {
-            if (ignored == null) throw PlainJson.giveUp();
+            if (ignored == null || member.mayBeReplaced()) throw PlainJson.giveUp();
             ignored.accept(member.path());
             skipped.skip(in, member.path());
             return;
@@ -164,6 +171,7 @@ public final class EventJson {
     }
 
     private void readMembers(JsonParser in, String prefix, Schema names, int shift, EventBatch batch) {
+        SourceNames declared = names.dropped().declared();
         for (String name; (name = in.nextName()) != null; ) {
             JsonToken token = in.nextToken();
             String path = prefix + name;
@@ -175,10 +183,18 @@ public final class EventJson {
             } else if (!nested.isEmpty()) {
                 Json.expectObject(token, "'" + path + "'");
                 readMembers(in, path + ".", names, shift, batch);
+            } else if (!isField && declared.isReplaced(path)) {
+                if (token != JsonToken.VALUE_NULL) batch.giveReplaced(path);
+                in.skipChildren();
+            } else if (!isField
+                    && token == JsonToken.START_OBJECT
+                    && declared.hasNamesUnder(path)
+                    && !declared.ignores(path)) {
+                readMembers(in, path + ".", names, shift, batch);
             } else if (ignored != null && !isField) {
                 ignored.accept(path);
                 skipped.skip(in, path);
-            } else if (!isField && names.dropped().declared().ignores(path)) in.skipChildren();
+            } else if (!isField && declared.ignores(path)) in.skipChildren();
             else readValue(in, names.field(path) + shift, batch);
         }
     }

@@ -1,6 +1,7 @@
 package io.tidetable.client.json;
 
 import io.tidetable.client.Schema;
+import io.tidetable.wire.names.SourceNames;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,11 @@ final class MemberNames {
 
     /** @param field the number of the field with that path, or -1
      * @param nested the members of its value, if some fields lie under that path
-     * @param choices those of the field */
+     * @param choices those of the field
+     * @param mayBeReplaced whether it is a replaced name, or may hold one */
     @SuppressWarnings("ArrayRecordComponent")
     record Member(
-            Token name, String path, int field, @Nullable MemberNames nested, Token[] choices) {}
+            Token name, String path, int field, @Nullable MemberNames nested, Token[] choices, boolean mayBeReplaced) {}
 
     /** A short text, which is compared a word at a time. */
     static final class Token {
@@ -72,7 +74,14 @@ final class MemberNames {
         Token[] choices = field < 0
                 ? new Token[0]
                 : schema.fields().get(field).choices().stream().map(Token::new).toArray(Token[]::new);
-        var member = new Member(new Token(name), path, field, nested, choices);
+        SourceNames declared = schema.dropped().declared();
+        var member = new Member(
+                new Token(name),
+                path,
+                field,
+                nested,
+                choices,
+                declared.isReplaced(path) || declared.hasNamesUnder(path));
         cache[slot] = member;
         return member;
     }

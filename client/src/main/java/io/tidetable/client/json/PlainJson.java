@@ -83,6 +83,10 @@ final class PlainJson {
         if (!plain) throw giveUp();
     }
 
+    boolean isAtNull() {
+        return peek() == 'n';
+    }
+
     boolean isAtObject() {
         return peek() == '{';
     }

@@ -9,21 +9,26 @@ import java.util.function.Consumer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Skips values of any type. Of the objects at some paths, it names the members to a listener. */
+/** Skips values of any type. Of the objects at some paths, it names the members to a listener. Another hears which of some paths are not null. */
 final class SkippedObjects {
     private static final Schema NO_FIELDS = new Schema("", 0, List.of());
 
-    static final SkippedObjects UNSEEN = new SkippedObjects(Set.of(), path -> {});
+    static final SkippedObjects UNSEEN = new SkippedObjects(Set.of(), path -> {}, Set.of(), path -> {});
 
     private final Map<String, MemberNames> entered = new HashMap<>();
     private final Consumer<String> listener;
+    private final Set<String> watched;
+    private final Consumer<String> values;
 
-    SkippedObjects(Set<String> paths, Consumer<String> listener) {
+    SkippedObjects(Set<String> paths, Consumer<String> listener, Set<String> watched, Consumer<String> values) {
+        this.watched = watched;
+        this.values = values;
         this.listener = listener;
         for (String path : paths) entered.put(path, new MemberNames(NO_FIELDS, path + "."));
     }
 
     void skip(PlainJson in, String path) {
+        if (watched.contains(path) && !in.isAtNull()) values.accept(path);
         MemberNames names = entered.get(path);
         if (names == null || !in.isAtObject()) {
             in.skipValue();
@@ -37,6 +42,7 @@ final class SkippedObjects {
     }
 
     void skip(JsonParser in, String path) {
+        if (watched.contains(path) && in.currentToken() != JsonToken.VALUE_NULL) values.accept(path);
         if (!entered.containsKey(path) || in.currentToken() != JsonToken.START_OBJECT) {
             in.skipChildren();
             return;

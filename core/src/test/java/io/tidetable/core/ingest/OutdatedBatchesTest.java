@@ -1,6 +1,7 @@
 package io.tidetable.core.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -94,6 +95,15 @@ class OutdatedBatchesTest {
         assertThat(refusal(back, packing(3, List.of(2)), NEW)).isPresent();
         assertThat(refusal(back, new Packing(0, 3, List.of(2), List.of(2), List.of()), NEW))
                 .isPresent();
+    }
+
+    /** Release 0.8.0 left the same catalog for a dropped field that is unrelated, whose senders must not be refused. */
+    @Test
+    void expectedToFailSoItIsIfAnEarlierReleaseDroppedTheNewerName() {
+        Catalog back = DroppedFields.noted(RELEASED, "plays", Set.of("old", "optional"));
+        assertThatThrownBy(() ->
+                        assertThat(refusal(back, packing(3, List.of(2)), NEW)).isPresent())
+                .isInstanceOf(AssertionError.class);
     }
 
     private static Packing packing(int width, List<Integer> named) {

@@ -2,9 +2,11 @@ package io.tidetable.kafka.common;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Schema;
+import io.tidetable.wire.names.FormerName;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Which names a record's value has. A JSON value has its members, also those that are null. Any other has those of its schema. */
 public final class RecordShape {
@@ -14,6 +16,7 @@ public final class RecordShape {
     private final BitSet declared = new BitSet();
     private final BitSet lacking = new BitSet();
     private final List<String> unread = new ArrayList<>();
+    private Optional<FormerName> lost = Optional.empty();
 
     /** It has no names at first. */
     public RecordShape(RecordFormat format) {
@@ -32,6 +35,15 @@ public final class RecordShape {
     /** The names inside the envelope that the job does not read. One may come several times. The members of an unread object come too, if it is among the {@link RecordFormat#parentsOfDropped}. */
     public List<String> unread() {
         return unread;
+    }
+
+    /** What {@link ReplacedValues} has found in the last record of this shape. */
+    public Optional<FormerName> lost() {
+        return lost;
+    }
+
+    public void setLost(Optional<FormerName> pair) {
+        lost = pair;
     }
 
     /** Another one, without any names. */

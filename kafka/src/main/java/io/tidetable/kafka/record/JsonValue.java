@@ -7,6 +7,7 @@ import io.tidetable.client.json.EventJson;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.RegistrySettings;
+import io.tidetable.kafka.common.ReplacedValues;
 import io.tidetable.kafka.registry.RegisteredTimes;
 import io.tidetable.kafka.registry.SchemaId;
 import io.tidetable.kafka.time.JsonTimes;
@@ -44,6 +45,7 @@ final class JsonValue {
     private final RecordShape shape;
     private final RegisteredTimes registered;
     private final JsonTimes times;
+    private final ReplacedValues replaced;
 
     /** Paths that the census has been told of. */
     private final Set<String> reported = new HashSet<>();
@@ -63,11 +65,12 @@ final class JsonValue {
         shape = new RecordShape(format);
         registered = new RegisteredTimes(format);
         times = new JsonTimes(format);
+        replaced = new ReplacedValues(format);
         elements = new EventBatch(batch.source());
         // Topics are shared, and tend to carry more than one job needs.
         json = EventJson.ignoringUnknown(this::onUnread)
                 .withNestingListener(this::onObject)
-                .lookingInto(format.parentsOfDropped(), shape::addUnread);
+                .lookingInto(format.parentsOfDropped(), shape::addUnread, replaced.paths(), replaced::give);
     }
 
     /**
@@ -113,6 +116,7 @@ final class JsonValue {
 
     private void startEvent() {
         shape.clear();
+        replaced.clear();
         unread = 0;
         unreadOfConnect = 0;
         envelope = Envelope.MISSING;
@@ -130,6 +134,7 @@ final class JsonValue {
         parts.fill(event, envelope == Envelope.NULL);
         if (envelope == Envelope.NULL) return;
         shape.addFields(event);
+        shape.setLost(replaced.lost(event));
         admit.accept(shape);
     }
 

@@ -70,6 +70,8 @@ public final class NameRule implements RecordDecoder.Watch {
 
     @Override
     public void see(ConsumerRecord<?, ?> record, RecordShape shape) {
+        if (shape.lost().isPresent())
+            throw refusal(shape.lost().get().problem(settings.source().name()));
         if (shape.lacking().isEmpty() || shape.unread().isEmpty()) return;
         for (FormerName pair : settings.missing().replaced())
             if (shape.unread().contains(pair.name()) && shape.lacking().get(fields.indexOf(pair.successor())))
@@ -82,12 +84,16 @@ public final class NameRule implements RecordDecoder.Watch {
     public BitSet misnamed(RecordShape shape) {
         BitSet misnamed = new BitSet();
         BitSet lacking = shape.lacking();
-        // A record of another form altogether is refused for its key, as any malformed one is.
-        if (!lacking.intersects(expected) || (lacking.equals(read) && !required.isEmpty())) return misnamed;
+        if (!lacking.intersects(expected)) return misnamed;
         List<String> unknown = unknown(shape);
         for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1))
             for (String name : unknown) if (expected.get(field) && !history.excuses(field, name)) misnamed.set(field);
         return misnamed;
+    }
+
+    /** Whether the record has none of the fields, not even a required one, so that no declaration of optional fields would help. */
+    public boolean isForeign(RecordShape shape) {
+        return shape.lacking().equals(read) && !required.isEmpty();
     }
 
     public List<String> unknown(RecordShape shape) {

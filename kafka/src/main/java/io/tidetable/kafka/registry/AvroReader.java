@@ -65,7 +65,7 @@ final class AvroReader implements RegistryValues.ValueReader {
         if (!event.needs(path)) {
             event.reportUnread(path);
             reportInside(schema, path);
-            return () -> GenericDatumReader.skip(schema, in);
+            return skip(schema, path);
         }
         if (schema.isUnion()) {
             List<Step> branches =
@@ -77,6 +77,26 @@ final class AvroReader implements RegistryValues.ValueReader {
         return event.field(path)
                 .map(target -> time(schema, target).orElseGet(() -> value(schema, target)))
                 .orElseGet(() -> record(schema, path));
+    }
+
+    private Step skip(Schema schema, String path) {
+        if (!event.leadsToReplaced(path) || schema.getType() == Schema.Type.NULL)
+            return () -> GenericDatumReader.skip(schema, in);
+        if (schema.isUnion()) {
+            List<Step> branches =
+                    schema.getTypes().stream().map(branch -> skip(branch, path)).toList();
+            return () -> branches.get(in.readIndex()).read();
+        }
+        Runnable found = event.onUnreadValue(path);
+        List<Step> parts = schema.getType() == Schema.Type.RECORD
+                ? schema.getFields().stream()
+                        .map(field -> skip(field.schema(), Event.child(path, field.name())))
+                        .toList()
+                : List.of(() -> GenericDatumReader.skip(schema, in));
+        return () -> {
+            found.run();
+            for (Step part : parts) part.read();
+        };
     }
 
     private void reportInside(Schema unread, String path) {

@@ -5,6 +5,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordShape;
+import io.tidetable.kafka.common.ReplacedValues;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -14,6 +15,7 @@ final class Event {
     private final RecordFormat format;
     private final Schema paths;
     private final Set<String> parentsOfDropped;
+    private final ReplacedValues replaced;
     private final EventBatch batch;
     private final Consumer<String> unread;
 
@@ -30,6 +32,7 @@ final class Event {
         paths = format.paths();
         parentsOfDropped = format.parentsOfDropped();
         shape = new RecordShape(format);
+        replaced = new ReplacedValues(format);
     }
 
     static String child(String path, String name) {
@@ -61,6 +64,22 @@ final class Event {
         return parentsOfDropped.contains(path);
     }
 
+    /** What to run when a value has something other than null at that unread path. */
+    Runnable onUnreadValue(String path) {
+        return replaced.paths().contains(path) ? () -> replaced.give(path) : () -> {};
+    }
+
+    /** Whether the unread path is a replaced name, or holds one. */
+    boolean leadsToReplaced(String path) {
+        return replaced.paths().stream().anyMatch(name -> (name + ".").startsWith(path + "."));
+    }
+
+    /** What to run when a value lacks that path, which its schema has. */
+    Runnable onAbsent(String path) {
+        int number = paths.find(path);
+        return number < 0 || replaced.paths().isEmpty() ? () -> {} : () -> replaced.lack(number);
+    }
+
     void reportUnread(String path) {
         unread.accept(path);
         shape.addUnread(path);
@@ -83,6 +102,11 @@ final class Event {
     void begin() {
         foundEnvelope = format.envelope().isEmpty();
         deleted = false;
+        replaced.clear();
+    }
+
+    void end() {
+        shape.setLost(replaced.lost(batch));
     }
 
     boolean isDeleted() {

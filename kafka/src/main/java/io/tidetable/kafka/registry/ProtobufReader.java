@@ -78,7 +78,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
             if (!event.needs(child)) {
                 event.reportUnread(child);
                 reportInside(field, child);
-                if (!field.oneOf().isEmpty()) needed.put(field, new ProtoValue.Unusable());
+                skip(field, child, needed, steps);
                 continue;
             }
             Binding<?> binding = bind(field, child);
@@ -86,10 +86,34 @@ final class ProtobufReader implements RegistryValues.ValueReader {
                     ? fail(() -> RefusedException.invalid("the value lacks '" + child + "', which its schema requires"))
                     : binding.whenAbsent;
             needed.put(field, binding.value);
+            Runnable lacked = event.onAbsent(child);
+            steps.add(() -> {
+                if (!binding.value.present) lacked.run();
+            });
             steps.add(() -> (binding.value.present ? binding.set : absent).run());
         }
         return new Binding<>(
                 new ProtoValue.Message(needed, isGroup), () -> steps.forEach(Runnable::run), event.onNull(path));
+    }
+
+    /** An unread field is looked for only if it may clear another member of its oneof, or may have a replaced name's value. */
+    private void skip(ProtoField field, String path, Map<ProtoField, ProtoValue> needed, List<Runnable> steps) {
+        if (!event.leadsToReplaced(path)) {
+            if (!field.oneOf().isEmpty()) needed.put(field, new ProtoValue.Unusable());
+            return;
+        }
+        List<Runnable> found = new ArrayList<>(List.of(event.onUnreadValue(path)));
+        ProtoValue value;
+        if (!field.isRepeated()
+                && types.resolve(field.type(), field.scope()).orElse(null) instanceof ProtoTypes.Message inner) {
+            Map<ProtoField, ProtoValue> members = new HashMap<>();
+            for (ProtoField member : inner.fields()) skip(member, Event.child(path, member.name()), members, found);
+            value = new ProtoValue.Message(members, field.isGroup());
+        } else value = new ProtoValue.Unusable();
+        needed.put(field, value);
+        steps.add(() -> {
+            if (value.present) found.forEach(Runnable::run);
+        });
     }
 
     private void reportInside(ProtoField unread, String path) {

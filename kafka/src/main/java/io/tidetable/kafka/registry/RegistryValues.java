@@ -64,6 +64,7 @@ public final class RegistryValues {
         } catch (IOException | RuntimeException | StackOverflowError e) {
             throw RefusedException.invalid("the value does not fit schema " + id + ": " + e);
         }
+        event.end();
         return event.isDeleted();
     }
 

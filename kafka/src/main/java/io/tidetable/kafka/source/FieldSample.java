@@ -1,6 +1,7 @@
 package io.tidetable.kafka.source;
 
 import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.common.Start;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;
@@ -19,7 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
-/** Tries the {@link NameRule} on a topic's newest records, so that a deploy is refused instead of making dead letters of such records. */
+/** Tries the {@link NameRule} on a topic's newest records, and on those where reading starts, so that a deploy is refused instead of making dead letters of such records. */
 final class FieldSample {
     private static final int RECORDS = 1000;
     private static final int PARTITIONS = 16;
@@ -38,10 +39,37 @@ final class FieldSample {
     static Optional<String> objection(SourceSettings source, List<SourceSettings> running, Duration patience) {
         if (source.newFields(running).isEmpty()) return Optional.empty();
         try {
-            return judge(source, running, newest(source, patience));
+            return judge(source, running, sample(source, new Start.Latest(), patience));
         } catch (KafkaException e) {
             return Optional.empty();
         }
+    }
+
+    /** The same for a source whose start is open. A letter from its history could be resent only after the records that overrule it. */
+    static Optional<String> objectionToHistory(SourceSettings source, Duration patience) {
+        if (source.start() instanceof Start.Latest
+                || source.newFields(List.of()).isEmpty()) return Optional.empty();
+        try {
+            return judgeHistory(source, sample(source, source.start(), patience));
+        } catch (KafkaException e) {
+            return Optional.empty();
+        }
+    }
+
+    static Optional<String> judgeHistory(SourceSettings source, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+        var rule = new NameRule(source);
+        var decoder = new RecordDecoder(source.format(), new FieldCensus(source.format()));
+        BitSet misnamed = new BitSet();
+        Set<String> unknown = new HashSet<>();
+        for (var record : records) {
+            decoder.add(record, (_, shape) -> {
+                if (rule.isForeign(shape) || rule.misnamed(shape).isEmpty()) return;
+                misnamed.or(rule.misnamed(shape));
+                unknown.addAll(rule.unknown(shape));
+            });
+            decoder.clear();
+        }
+        return refusal(records.size() + " first records to be read", source, misnamed, unknown);
     }
 
     /**
@@ -63,6 +91,8 @@ final class FieldSample {
                 BitSet notYet = notYetByPartition.computeIfAbsent(
                         record.partition(), _ -> (BitSet) shape.lacking().clone());
                 notYet.and(shape.lacking());
+                // A topic may hold stray records of another form altogether.
+                if (rule.isForeign(shape)) return;
                 for (int field : rule.misnamed(shape).stream().toArray()) {
                     if (!doubted.contains(source.nameOf(field))) continue;
                     (notYet.get(field) ? lackedEarly : misnamed).set(field);
@@ -73,12 +103,19 @@ final class FieldSample {
         }
         notYetByPartition.values().forEach(lackedEarly::and);
         misnamed.or(lackedEarly);
-        if (misnamed.isEmpty()) return Optional.empty();
-        return Optional.of("of the %d newest records of topic %s, some would become dead letters. Such a record %s"
-                .formatted(records.size(), source.topic(), rule.problem(misnamed, unknown)));
+        return refusal(records.size() + " newest records", source, misnamed, unknown);
     }
 
-    private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {
+    private static Optional<String> refusal(
+            String sample, SourceSettings source, BitSet misnamed, Set<String> unknown) {
+        if (misnamed.isEmpty()) return Optional.empty();
+        return Optional.of("of the %s of topic %s, some would become dead letters. Such a record %s"
+                .formatted(sample, source.topic(), new NameRule(source).problem(misnamed, unknown)));
+    }
+
+    /** The first records after that start or, for the latest, the last ones before it. */
+    private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> sample(
+            SourceSettings source, Start from, Duration patience) {
         var bytes = new PollBudget();
         var consumer = BoundedConsumer.of(source.consumerConfig(FETCH_BYTES), bytes);
         try {
@@ -92,12 +129,27 @@ final class FieldSample {
                     ends.keySet().stream().limit(PARTITIONS).toList();
             long deadlineNanos = System.nanoTime() + patience.toNanos();
             consumer.assign(sampled);
-            for (TopicPartition partition : sampled)
-                consumer.seek(
-                        partition,
-                        Math.max(
-                                starts.getOrDefault(partition, 0L),
-                                ends.getOrDefault(partition, 0L) - RECORDS / sampled.size()));
+            int share = RECORDS / Math.max(1, sampled.size());
+            for (TopicPartition partition : sampled) {
+                long end = ends.getOrDefault(partition, 0L);
+                long wanted = switch (from) {
+                    case Start.Earliest _ -> 0;
+                    case Start.Latest _ -> end - share;
+                    case Start.Offsets offsets -> offsets.byPartition().getOrDefault(partition.partition(), 0L);
+                    case Start.Time time -> {
+                        var found = consumer.offsetsForTimes(
+                                        Map.of(
+                                                partition,
+                                                Math.max(0, time.time().toEpochMilli())),
+                                        patience)
+                                .get(partition);
+                        yield found == null ? end : found.offset();
+                    }
+                };
+                long first = Math.max(starts.getOrDefault(partition, 0L), Math.min(wanted, end));
+                consumer.seek(partition, first);
+                ends.put(partition, Math.min(end, first + share));
+            }
             List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
             for (long size = 0;
                     size < BYTES

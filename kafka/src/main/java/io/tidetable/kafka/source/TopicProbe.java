@@ -70,6 +70,8 @@ record TopicProbe(Job job, List<SourceSettings> running, Function<String, Former
                 if (!rollsBack)
                     objections.ask(
                             source, source::explain, () -> FieldSample.objection(source, running, Objections.SILENCE));
+                if (!rollsBack && running.stream().noneMatch(source::readsAs))
+                    objections.ask(source, source::explain, () -> historyObjection(source));
             }
             objections.requireNone();
         }
@@ -84,6 +86,12 @@ record TopicProbe(Job job, List<SourceSettings> running, Function<String, Former
             // A name that cannot be looked up may be an outage too.
             return namesKnownHost(source) ? Optional.of(source.explain(e)) : Optional.empty();
         }
+    }
+
+    private Optional<String> historyObjection(SourceSettings source) {
+        return source.startIsOpen(formerOf.apply(source.topic()).streams())
+                ? FieldSample.objectionToHistory(source, Objections.SILENCE)
+                : Optional.empty();
     }
 
     private Optional<String> brokersObjection(SourceSettings source) throws ExecutionException, InterruptedException {

@@ -101,6 +101,20 @@ class NameRuleTest {
     }
 
     @Test
+    void aTimeUnderAFormerNameGetsTheUnitOfThePresentOne() {
+        catalog = declared(
+                "-paid paid_at_s -due due_at",
+                new FormerName("paid", RENAMED, "paid_at_s"),
+                new FormerName("due", RENAMED, "due_at"));
+        settings = List.of("envelope=payload");
+        assertThat(valuesOf("""
+                {"schema": {"fields": [{"field": "paid", "name": "io.debezium.time.MicroTimestamp"},
+                  {"field": "due", "name": "io.debezium.time.Date"}]}, "payload": {"paid": 7000000, "due": 1}}""")).containsExactly(7L, 0L, 86_400_000L, 0L);
+        assertThat(valuesOf("""
+                {"payload": {"paid": "1970-01-01T00:00:07Z", "due": "1970-01-02T00:00:00Z"}}""")).containsExactly(7L, 0L, 86_400_000L, 0L);
+    }
+
+    @Test
     void aParameterThatFillsAFieldFollowsItsRename() {
         catalog = declared("id -at when", new FormerName("at", RENAMED, "when"));
         settings = List.of("field.at=offset");
@@ -119,6 +133,28 @@ class NameRuleTest {
             assertLetters("id cents", "id amount", "id never_read");
             assertApplied("id", "id cents total");
         }
+    }
+
+    @Test
+    void aNullDoesNotStandInForAReplacedValue() {
+        catalog = declared(
+                "id -cents dollars",
+                new FormerName("cents", REPLACED, "dollars"),
+                new FormerName("price.pence", REPLACED, "dollars"));
+        for (String old : List.of("\"cents\": %s", "\"price\": {\"pence\": %s}"))
+            for (String form : List.of("%s", "[%s]")) {
+                String record = form.formatted("{\"id\": 1, " + old + ", \"dollars\": %s}");
+                assertThat(causeOf(record.formatted(500, null))).contains(NameRule.MISNAMED, "no longer reads");
+                assertThat(causeOf(record.formatted(50, 0))).isEqualTo(APPLIED);
+                assertThat(causeOf(record.formatted(null, null))).isEqualTo(APPLIED);
+            }
+    }
+
+    @Test
+    void aRecordIsMisnamedAlsoIfItLacksEveryFieldAndSoItsKey() {
+        var key = new Catalog.Field("user_id", FieldType.STRING, 9, List.of(), Long.MIN_VALUE, true);
+        catalog = new Catalog(2, List.of(), List.of(new Catalog.Source("events", List.of(key), true)));
+        assertLetters("userId");
     }
 
     @Test
@@ -194,8 +230,12 @@ class NameRuleTest {
     }
 
     private List<Object> eventOf(String names) {
+        return valuesOf(json(names));
+    }
+
+    private List<Object> valuesOf(String json) {
         var decoder = decoder();
-        assertThat(decoder.add(record(json(names)), new NameRule(settings()))).isTrue();
+        assertThat(decoder.add(record(json), new NameRule(settings()))).isTrue();
         byte[] entry = decoder.batch().toBytes();
         return new Row(decoder.batch().source(), Arrays.copyOfRange(entry, 1 + KafkaEntry.HEADER_BYTES, entry.length))
                 .values();

@@ -81,6 +81,37 @@ class NestedRenameTest {
     }
 
     @Test
+    void aSchemaWithBothNamesDoesNotExcuseAValueUnderTheOldOneAlone() throws IOException {
+        Event avro = event();
+        var reader = new AvroReader(List.of(new SchemaText("order", """
+                {"type": "record", "name": "Order", "fields": [{"name": "amount", "type": ["null", "long"]},
+                  {"name": "price", "type": {"type": "record", "name": "Price", "fields": [{"name": "net", "type":
+                    {"type": "record", "name": "Net", "fields": [{"name": "cents", "type": ["null", "long"]}]}}]}}]}""")), avro);
+        assertThat(List.of(takes(reader, avro, 0, 2, 10), takes(reader, avro, 0, 0), takes(reader, avro, 2, 0, 2, 10)))
+                .containsExactly(false, true, true);
+
+        Event proto = event();
+        var protobuf = new ProtobufReader(new ProtoTypes(List.of(new SchemaText("order", """
+                syntax = "proto3";
+                message Order { int64 amount = 1; Price price = 2; }
+                message Price { Net net = 1; }
+                message Net { int64 cents = 1; }"""))), proto);
+        assertThat(takes(protobuf, proto, 0, 18, 4, 10, 2, 8, 5)).isFalse();
+        assertThat(takes(protobuf, proto, 0, 18, 2, 10, 0)).isTrue();
+        assertThat(takes(protobuf, proto, 0, 8, 1, 18, 4, 10, 2, 8, 5)).isTrue();
+    }
+
+    private boolean takes(RegistryValues.ValueReader reader, Event event, int... value) throws IOException {
+        byte[] bytes = new byte[value.length];
+        for (int i = 0; i < bytes.length; i++) bytes[i] = (byte) value[i];
+        batch.discardEvent();
+        event.begin();
+        reader.read(bytes, 0, bytes.length);
+        event.end();
+        return takes(event);
+    }
+
+    @Test
     void aFormerNameIsReadAtAnyDepthAndMayHaveBecomeAnObject() throws IOException {
         settings = source(
                 List.of("user", "price.cents", "user.id", "amount"),

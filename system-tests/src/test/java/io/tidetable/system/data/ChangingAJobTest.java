@@ -200,7 +200,8 @@ class ChangingAJobTest {
         assertThat(post("old", "\"a\":1")).isEqualTo(400);
         assertThat(post("resent", "\"a\":1")).isEqualTo(200);
         assertThat(post("both", "\"a\":1,\"b\":1")).isEqualTo(200);
-        assertThat(post("unrelated", "\"a\":1,\"b\":null")).isEqualTo(200);
+        assertThat(post("null", "\"a\":1,\"b\":null")).isEqualTo(400);
+        assertThat(post("zero", "\"a\":1,\"b\":0")).isEqualTo(200);
 
         assertThat(post("unfit", "\"a\":{\"x\":[1]},\"b\":1")).isEqualTo(200);
 
@@ -249,11 +250,9 @@ class ChangingAJobTest {
         assertThat(run("ingest", json, "--job=plays").error()).contains("no longer reads 'c'");
         run("ingest", csv, "--job=plays", "--column=d=c").json();
         run("ingest", json, "--job=plays", "--missing=d").json();
-        run(
-                        "ingest",
-                        Files.writeString(folder.resolve("both.csv"), "viewer,c,d\nann,9,\nann,SPRING,20\n"),
-                        "--job=plays")
-                .json();
+        Path both = Files.writeString(folder.resolve("both.csv"), "viewer,c,d\nann,9,\nann,SPRING,20\n");
+        assertThat(run("ingest", both, "--job=plays").error()).contains("line 2", "no longer reads 'c'");
+        run("ingest", both, "--job=plays", "--missing=d").json();
         var session = job.session();
         session.sync();
         assertThat(session.get("viewers", "ann").row().getLong("total")).isEqualTo(25);

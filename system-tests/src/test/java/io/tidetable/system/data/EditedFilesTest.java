@@ -186,6 +186,73 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(sum("few")).isEqualTo(210 + 18 + 210);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"day.csv", ""})
+    void aLinkStandsForTheFileThatItLeadsTo(String target) throws IOException {
+        String user = "linked" + target;
+        Path link = folder.resolve(user);
+        Path named = target.isEmpty() ? link.resolve("day.csv") : link;
+        Path monday = Files.createTempDirectory(folder, "monday");
+        Path tuesday = Files.createTempDirectory(folder, "tuesday");
+        Files.createSymbolicLink(link, monday.resolve(target));
+        Files.writeString(monday.resolve("day.csv"), csv(user, 1, 1));
+        assertThat(applied(named)).isOne();
+        assertThat(applied(Files.writeString(named, rows(user, 2, 2), APPEND))).isOne();
+
+        Files.delete(link);
+        Files.createSymbolicLink(link, tuesday.resolve(target));
+        for (String text : List.of(csv(user, 1, 2), csv(user, 2, 3), csv(user, 1, 3)))
+            assertThat(run("ingest", Files.writeString(named, text)).error()).contains("--same-as", "--apply-whole");
+        assertThat(applied(named, "--apply-whole")).isEqualTo(3);
+        assertThat(List.of(applied(named), applied(monday.resolve("day.csv")), applied(tuesday.resolve("day.csv"))))
+                .containsOnly(0);
+        assertThat(sum(user)).isEqualTo(3 + 6);
+    }
+
+    /** An earlier release stored a link's own path, which is all that the cluster knows of a file that has since become a link. */
+    @Test
+    void aFileThatIsKnownByWhatIsNowALinkGoesOnAndIsThenKnownByItsTarget() throws IOException {
+        Path link = file(csv("relinked", 1, 1));
+        run("ingest", link).json();
+        Files.createSymbolicLink(link, Files.move(link, folder.resolve("relinked")));
+        assertThat(applied(link)).isZero();
+        Files.delete(link);
+        Files.createSymbolicLink(link, file(csv("relinked", 1, 2)));
+        assertThat(run("ingest", link).error()).contains("--apply-whole");
+        assertThat(applied(Files.writeString(folder.resolve("relinked"), rows("relinked", 5, 5), APPEND)))
+                .isOne();
+    }
+
+    @Test
+    void aPipesNameSaysNothingOfItsFile() throws Exception {
+        String stream = streamOf(piped(csv("piped", 1, 1)));
+        assertThat(piped(csv("piped", 1, 2)).error()).contains("--same-as " + stream, "--apply-whole");
+        assertThat(piped(csv("piped", 1, 1)).error()).contains("--same-as " + stream, "--stream");
+        piped(csv("piped", 1, 1), "--same-as", stream).json();
+        piped(csv("piped", 1, 2), "--apply-whole").json();
+        assertThat(piped(csv("piped", 1, 2), "--apply-whole").error()).contains("Nothing was applied");
+        for (int run = 0; run < 2; run++)
+            piped(csv("piped", 1, 1) + rows("piped", 10, 10), "--same-as", stream)
+                    .json();
+        assertThat(sum("piped")).isEqualTo(1 + 3 + 10);
+    }
+
+    @Test
+    void aNamedStreamTakesAFinishedFileWholeAndAsksAboutAPipe() throws Exception {
+        assertThat(applied(file(HEADER + "whole,1,"), "--stream", "whole")).isOne();
+        Path log = file("user,amount_cents\nwhole,2");
+        try (var _ = Files.newOutputStream(log, APPEND)) {
+            assertThat(applied(log, "--stream", "open")).isZero();
+        }
+        String text = csv("whole", 10, 10) + "whole,20,";
+        assertThat(piped(text, "--stream", "pipe").error()).contains("Nothing was applied", "--finished", "--growing");
+        assertThat(sum("whole")).isOne();
+        piped(text, "--stream", "pipe", "--growing").json();
+        assertThat(sum("whole")).isEqualTo(11);
+        piped(text, "--stream", "pipe", "--finished").json();
+        assertThat(sum("whole")).isEqualTo(31);
+    }
+
     @Test
     void aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere() throws IOException {
         Path batch = file(csv("replaced", 1, 1));
@@ -351,7 +418,8 @@ class EditedFilesTest extends LedgerCluster {
     @Test
     void aLineThatWasHeldBackDoesNotReopenTheSkippedLineAboveIt() throws IOException {
         Path log = file((csv("above", 1, 1) + "above,100,caf\u00e9\nabove,1").getBytes(ISO_8859_1));
-        assertThat(applied(log, "--stream", "above", "--skip-bad-lines")).isOne();
+        assertThat(applied(log, "--stream", "above", "--skip-bad-lines", "--growing"))
+                .isOne();
         run("ingest", Files.writeString(log, "0,\n", APPEND), "--stream", "above", "--encoding", "latin1")
                 .error();
         assertThat(sum("above")).isEqualTo(11);
@@ -553,6 +621,22 @@ class EditedFilesTest extends LedgerCluster {
                 .json()
                 .get("applied")
                 .asInt();
+    }
+
+    /** Through a pipe without a name of its own. As with a shell's /dev/fd/63, the same link leads to each. */
+    private static Run piped(String text, String... options) throws IOException {
+        Process holder = new ProcessBuilder("sleep", "180").start();
+        Path link = Files.createSymbolicLink(folder.resolve("63"), Path.of("/proc/" + holder.pid() + "/fd/0"));
+        try {
+            try (var pipe = holder.getOutputStream()) {
+                pipe.write(text.getBytes(UTF_8));
+            }
+            return run(
+                    Stream.concat(Stream.of("ingest", link), Stream.of(options)).toArray());
+        } finally {
+            holder.destroy();
+            Files.delete(link);
+        }
     }
 
     private static String streamOf(Run run) {

@@ -184,11 +184,12 @@ class IngestCommandTest extends LedgerCluster {
     @Test
     void aFileThatGrowsKeepsItsSkipsAndItsUnfinishedLineWaits() throws IOException {
         String start = "user,amount_cents\ngrows,?\ngrows,1\ngrows,12";
-        Run first = run("ingest", file(start), "--stream", "grows", "--skip-bad-lines");
+        Run first = run("ingest", file(start), "--stream", "grows", "--skip-bad-lines", "--growing");
         assertThat(first.json().get("held_back_from_line").asInt()).isEqualTo(4);
         assertThat(first.err()).contains("holding back line 4");
         Path grown = file(start + "50\ngrows,!\ngrows,7");
-        run("ingest", grown, "--stream", "grows", "--skip-bad-lines").json();
+        run("ingest", grown, "--stream", "grows", "--skip-bad-lines", "--growing")
+                .json();
         assertThat(row("grows").get("sum").asInt()).isEqualTo(1251);
         run("ingest", grown, "--stream", "grows", "--skip-bad-lines", "--finished")
                 .json();

@@ -128,13 +128,19 @@ class LateInputTest {
     }
 
     /** The leap refuses only the last of several batches. */
-    private static void aSecondTryOnStandardInputGoesOnOnlyAsTold() {
+    private static void aSecondTryOnStandardInputGoesOnOnlyAsTold() throws IOException {
         String input =
                 lines(LongStream.range(5 * DAY + 1, 5 * DAY + 300).toArray()).replace("}", " ".repeat(5000) + "}")
                         + lines(9 * DAY);
         assertThat(pipe(input).error()).contains("end in a leap");
         String refusal = pipe(input, "--accept-leap", "--accept-late").error();
         assertThat(refusal).contains("has not finished", "Nothing was applied");
+        Path file = Files.writeString(Files.createTempFile(folder, "input", ""), input);
+        for (Run other : List.of(
+                Run.on(cluster, "ingest", file, "--source=files", "--accept-leap", "--accept-late"),
+                pipe(input, "--accept-leap", "--accept-late", "--stream", "second try"),
+                pipe(lines(5 * DAY + 1).replace("}", " ".repeat(5000) + "}"), "--accept-late")))
+            assertThat(other.error()).isEqualTo(refusal);
         String stream = refusal.replaceAll("(?s).*--stream (\\S+).*", "$1");
         var rest =
                 pipe(input, "--accept-leap", "--finished", "--stream", stream).json();

@@ -307,6 +307,20 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
+    void soIsOneThatWouldStartAtRecordsFromBeforeAField() throws Exception {
+        broker.createTopic(topic, 1);
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("\"watch_ms\": 1,", "")))
+                .get();
+        send(0, 1, 1100);
+
+        for (String start : List.of("earliest", "2020-01-01T00:00:00Z", "0:0"))
+            assertThatThrownBy(() -> deploy("start", start))
+                    .hasMessageContainingAll("first records", "kafka.events.missing=watch_ms");
+        deploy("start", "0:1");
+        awaitEvents(0, LongStream.rangeClosed(1, 1100));
+    }
+
+    @Test
     void aFieldThatIsSpeltAnewIsNotAppliedAsItsDefaultAndIsNamedInStatusAndMetrics() throws Exception {
         broker.createTopic(topic, 1);
         deploy();

@@ -44,6 +44,10 @@ public final class CsvEvents {
     private final CsvOptions options;
     private final CsvHeader header;
     private final ColumnNames columnNames;
+
+    /** For each column, the replaced name that it has in place of a field's. */
+    private final List<Optional<String>> replacedNames;
+
     private final LineListener listener;
     private final boolean spaced;
     private final EventBatch batch;
@@ -61,6 +65,7 @@ public final class CsvEvents {
         this.options = options;
         this.header = header;
         this.columnNames = columnNames;
+        replacedNames = header.names().stream().map(columnNames::replacedName).toList();
         spaced = header.spaced();
         batch = new EventBatch(spool.source());
     }
@@ -88,7 +93,8 @@ public final class CsvEvents {
     private void remarkOnColumns() {
         for (int column = 0; column < header.fields().length; column++) {
             if (header.fields()[column] >= 0) spool.noteNamed(header.fields()[column]);
-            else remarks.unknownColumn(column + 1, header.names().get(column));
+            else if (replacedNames.get(column).isEmpty())
+                remarks.unknownColumn(column + 1, header.names().get(column));
         }
         for (Catalog.Field field : header.missing(spool.source()))
             remarks.say("there is no column for '" + field.name() + "', so it has its default");
@@ -241,11 +247,17 @@ public final class CsvEvents {
             int field = header.fields()[column];
             try {
                 if (field >= 0) set(line, field, cells.get(column), into);
+                else if (replacedNames.get(column).isPresent() && hasValue(cells.get(column)))
+                    into.giveReplaced(replacedNames.get(column).get());
             } catch (RefusedException e) {
                 into.forgiveIfDropped(field, e);
             }
         }
         into.endEvent();
+    }
+
+    private boolean hasValue(CsvCell cell) {
+        return !cell.isBlank() && !cell.text().strip().equals(options.nullMarker());
     }
 
     /** A spreadsheet labels such a row in its first column or its key's. That may also be a real key, so the row is

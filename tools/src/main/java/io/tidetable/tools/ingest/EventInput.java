@@ -18,14 +18,11 @@ import java.util.TreeSet;
  *
  * @param name what the user calls it
  * @param file where it is read, which is a copy if it is a pipe
+ * @param path by which the cluster knows it
  */
-public record EventInput(EventFile format, String name, String file, Extent extent) {
+public record EventInput(EventFile format, String name, String file, FilePath path, Extent extent) {
     EventInput upTo(Extent end) {
-        return new EventInput(format, name, file, end);
-    }
-
-    FilePath path() {
-        return FilePath.of(name);
+        return new EventInput(format, name, file, path, end);
     }
 
     boolean skipsBadLines() {

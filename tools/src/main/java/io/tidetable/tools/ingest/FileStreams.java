@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A file that begins with the bytes of the last file at its path goes on with that file's stream, unless that has moved.
+ *       The path is the real one, behind all links. A pipe without a path is refused instead.
  *   <li>With {@code --same-as}, the file goes on with that stream.
  *   <li>A file that begins with the whole of one that an earlier release took goes on with that file's stream.
  *   <li>Without {@code --apply-whole}, a file is refused if it has a stream's first event, or has a stream's path and holds
@@ -48,8 +49,13 @@ public final class FileStreams {
     private final Schema source;
     private final EventInput input;
     private final FilePath path;
+    private final FilePath link;
     private final Opening opening;
     private final FileIndex byPath;
+
+    /** The files that the user has called by this name, if the name leads through a link. */
+    private final Optional<FileIndex> byLink;
+
     private final FirstEvents firstEvents;
 
     /** One for each hash of the opening, so the last is that of the first event. */
@@ -65,6 +71,10 @@ public final class FileStreams {
         this.input = input;
         path = input.path();
         var askedByPath = FileIndex.ofPath(client, source, path);
+        link = FilePath.of(input.name());
+        var askedByLink = Optional.of(link)
+                .filter(name -> !name.equals(path) && !path.isPipe())
+                .map(name -> FileIndex.ofPath(client, source, name));
         opening = Opening.of(input, source);
         var askedByFirstEvent = opening.hashes().stream()
                 .map(hash -> FileIndex.ofFirstEvent(client, source, hash))
@@ -72,7 +82,8 @@ public final class FileStreams {
         firstEvents = new FirstEvents(client, source);
         byFirstEvent = awaitAll(askedByFirstEvent.stream());
         byPath = Futures.await(askedByPath);
-        Stream<String> names = Stream.concat(byPath.streams().stream(), withFirstEvent().stream());
+        byLink = askedByLink.map(Futures::await);
+        Stream<String> names = Stream.concat(withPath().stream(), withFirstEvent().stream());
         for (var stream : awaitAll(Stream.concat(names, Stream.ofNullable(sameAs))
                 .distinct()
                 .map(name -> client.stream(source.name(), name)))) {
@@ -84,7 +95,12 @@ public final class FileStreams {
 
     public Found find(@Nullable String sameAs, boolean applyWhole, Resumption.Trust trust) throws IOException {
         for (Survey survey : surveys)
-            if (hasPath(survey) && survey.isSameFile()) return new Found(survey.start(), false, "");
+            if (isKnownByLink(survey) && survey.isSameFile()) return new Found(survey.start(), true, "");
+        for (Survey survey : surveys) {
+            if (!hasPath(survey) || !survey.isSameFile()) continue;
+            if (path.isPipe() && !survey.stream.equals(sameAs)) throw repeatedPipe(survey.stream);
+            return new Found(survey.start(), false, "");
+        }
         if (opening.hashes().isEmpty()) return new Found(Start.ofNew(ownPrefix() + 0), false, "");
         if (sameAs != null) return sameAs(sameAs, trust);
         // Another run has found that this file is new, and has committed nothing so far.
@@ -110,8 +126,10 @@ public final class FileStreams {
         }
         if (!applyWhole) refuseIfKnown(released);
         for (Survey survey : surveys)
-            if (hasPath(survey) && !survey.state.hasEvents() && !applyWhole && trust != Resumption.Trust.ASSUMED)
-                SkippedLines.refuseIfEdited(survey.state, LinePlace.START);
+            if ((hasPath(survey) || isKnownByLink(survey))
+                    && !survey.state.hasEvents()
+                    && !applyWhole
+                    && trust != Resumption.Trust.ASSUMED) SkippedLines.refuseIfEdited(survey.state, LinePlace.START);
         boolean pathIsKnown = surveys.stream().anyMatch(this::hadPath);
         return new Found(
                 Start.ofNew(ownPrefix() + byFirstEvent.getLast().changes()),
@@ -159,7 +177,7 @@ public final class FileStreams {
         } else if (firstEvent == opening.firstEvent()) byFirstEvent.getLast().add(stream);
         else Futures.await(FileIndex.ofFirstEvent(client, source, firstEvent)).add(stream);
         firstEvents.add(firstEvent);
-        byPath.add(stream);
+        addToPaths(stream);
     }
 
     /**
@@ -170,8 +188,13 @@ public final class FileStreams {
         Start own = start.offset() > 0
                 ? start
                 : Start.ofNew("%s%016x-skipped-%d".formatted(FileIndex.PREFIX, path.hash(), byPath.changes()));
-        byPath.add(own.stream());
+        addToPaths(own.stream());
         return own;
+    }
+
+    private void addToPaths(String stream) {
+        byPath.add(stream);
+        byLink.ifPresent(index -> index.add(stream));
     }
 
     private Found sameAs(String stream, Resumption.Trust trust) throws IOException {
@@ -237,6 +260,12 @@ public final class FileStreams {
                 + " file are new, use --apply-whole."));
     }
 
+    private static IOException repeatedPipe(String stream) {
+        return new IOException(Printable.printable("another run has taken just these bytes, and a pipe does not show"
+                + " whether they come from the same file. Nothing was applied. If they do, use --same-as " + stream
+                + " or, if all events of this input are new, give --stream a new name."));
+    }
+
     private Start compared(String stream, long committed, Resumption.Trust trust) throws IOException {
         return new Resumption(client, source, input, stream, committed).find(trust);
     }
@@ -246,8 +275,20 @@ public final class FileStreams {
         return byPath.isNewest(survey.stream) && (survey.state.path().hash() == path.hash() || !survey.isLonger());
     }
 
+    /** Whether the stream remembers the link's own path, as those of releases up to 0.8.0 do, and no other. */
+    private boolean isKnownByLink(Survey survey) {
+        return byLink.filter(index -> index.isNewest(survey.stream)).isPresent()
+                && survey.state.path().hash() == link.hash();
+    }
+
     private boolean hadPath(Survey survey) {
-        return byPath.streams().contains(survey.stream) || survey.state.path().hash() == path.hash();
+        return withPath().contains(survey.stream) || survey.state.path().hash() == path.hash();
+    }
+
+    private List<String> withPath() {
+        return Stream.concat(Stream.of(byPath), byLink.stream())
+                .flatMap(index -> index.streams().stream())
+                .toList();
     }
 
     private List<String> withFirstEvent() {

@@ -32,9 +32,7 @@ public final class MissingFields {
 
     /** The source, without its rule against events that lack one of these fields and have a dropped one. */
     public Schema excusedIn(Schema source) {
-        return source.with(source.dropped()
-                .keepingRenames(rename -> !onPurpose.contains(
-                        source.fields().get(rename.successor()).name())));
+        return source.excusing(onPurpose::contains);
     }
 
     /**

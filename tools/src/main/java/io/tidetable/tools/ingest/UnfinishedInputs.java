@@ -17,19 +17,23 @@ public record UnfinishedInputs(Tidetable client, Schema source, long firstEvent)
     public static final String STREAM_KIND = "stdin";
 
     /**
-     * Lists the stream, before anything is sent to it.
+     * Call it before any input's first events are sent, since a second try may name the file or a stream.
      *
      * @param isNew whether the user says that the input is not that of a listed run
      * @throws IOException if such a run had the same first event
      */
-    public void begin(String stream, boolean isNew) throws IOException {
+    public void refuseSecondTry(String stream, boolean isNew) throws IOException {
         FileIndex index = index();
         for (String entry : index.streams()) {
             if (!entry.startsWith(entryOf("")) || entry.equals(entryOf(stream))) continue;
             if (!isNew) throw refusal(entry.substring(entryOf("").length()));
             index = index.remove(entry);
         }
-        index.add(entryOf(stream));
+    }
+
+    /** Lists the stream, before anything is sent to it. */
+    public void begin(String stream) {
+        index().add(entryOf(stream));
     }
 
     /** Call it once the stream has all of the input. */

@@ -1,10 +1,12 @@
 package io.tidetable.tools.input;
 
 import io.tidetable.client.Schema;
+import io.tidetable.wire.names.FormerName;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Says which of a source's fields a CSV cell names: "Watch MS" and "watchMs" both name watch_ms. */
 public final class ColumnNames {
@@ -23,6 +25,15 @@ public final class ColumnNames {
         if (alike == null) return -1;
         int exact = source.find(name.strip());
         return exact >= 0 ? exact : alike;
+    }
+
+    /** The replaced name that a cell names, if it names no field. */
+    public Optional<String> replacedName(String name) {
+        if (fieldOf(name) >= 0) return Optional.empty();
+        return source.dropped().declared().replaced().stream()
+                .map(FormerName::name)
+                .filter(old -> folded(old).equals(folded(name)))
+                .findFirst();
     }
 
     /** How many different fields the cells name. */

@@ -1,5 +1,7 @@
 package io.tidetable.tools.input;
 
+import java.io.IOException;
+
 /**
  * Where an input ends.
  *
@@ -8,12 +10,13 @@ package io.tidetable.tools.input;
 public record Extent(long bytes, LastLine lastLine) {
     public static final Extent FINISHED = whole(LastLine.WHOLE);
 
-    /** What a last line without a line end is taken for. */
-    public enum LastLine {
-        WHOLE,
-        /** It is half written if the file has {@link Writers}. */
-        WHOLE_UNLESS_WRITTEN,
-        HALF_WRITTEN
+    /** Says what a last line without a line end is taken for. */
+    public interface LastLine {
+        LastLine WHOLE = () -> false;
+        LastLine HALF_WRITTEN = () -> true;
+
+        /** Ask only when all has been read, and that line is not plainly whole: it may take seconds. */
+        boolean mayGrow() throws IOException;
     }
 
     public static Extent whole(LastLine lastLine) {

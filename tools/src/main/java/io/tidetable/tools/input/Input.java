@@ -26,11 +26,9 @@ public final class Input implements AutoCloseable {
 
     public static final String TOO_LONG = "it is longer than " + LINE_BYTES + " bytes";
 
-    private static final Path STANDARD_PATH = Path.of("/dev/stdin");
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final Extent.LastLine lastLine;
-    private final @Nullable Writers writers;
     private final Progress progress;
     private final Fingerprint.Taker content;
     private final BufferedInputStream text;
@@ -43,10 +41,6 @@ public final class Input implements AutoCloseable {
         lastLine = extent.lastLine();
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
-        Path watched = file.equals(STANDARD) ? STANDARD_PATH : path;
-        writers = lastLine == Extent.LastLine.WHOLE_UNLESS_WRITTEN && Files.isRegularFile(watched)
-                ? Writers.of(watched)
-                : null;
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
         InputStream unzipped = BoundedInputStream.builder()
@@ -67,9 +61,9 @@ public final class Input implements AutoCloseable {
         return text;
     }
 
-    /** Whether more may follow the last line. Ask only when all has been read, and that line is not plainly whole: it may take seconds. */
+    /** See {@link Extent.LastLine#mayGrow}. */
     public boolean mayGrow() throws IOException {
-        return writers == null ? lastLine == Extent.LastLine.HALF_WRITTEN : writers.areAtWork();
+        return lastLine.mayGrow();
     }
 
     /** The first bytes, which stay unread. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Tells whether a regular file is still being written. Linux lists the open files of the processes that this user may inspect. Any other
@@ -17,22 +18,27 @@ import java.util.Objects;
  *
  * @param opened what the file was like before it was read
  */
-record Writers(Path file, BasicFileAttributes opened) {
+public record Writers(Path file, BasicFileAttributes opened) implements Extent.LastLine {
     /** A file that has not changed for this long, and that nobody is seen to hold open, is finished. */
     private static final Duration QUIET = Duration.ofSeconds(2);
 
+    private static final Path STANDARD_INPUT = Path.of("/dev/stdin");
     private static final Path PROCESSES = Path.of("/proc");
     private static final String FLAGS = "flags:";
     private static final int ACCESS_MODE = 3;
     private static final int READ_ONLY = 0;
 
-    /** Call it before the file is read. */
-    static Writers of(Path file) throws IOException {
-        return new Writers(file, Files.readAttributes(file, BasicFileAttributes.class));
+    /** Call it before the file is read. Empty if the input is no regular file. */
+    public static Optional<Writers> of(String input) throws IOException {
+        Path file = input.equals(Input.STANDARD) ? STANDARD_INPUT : Path.of(input);
+        return Files.isRegularFile(file)
+                ? Optional.of(new Writers(file, Files.readAttributes(file, BasicFileAttributes.class)))
+                : Optional.empty();
     }
 
-    /** Call it after the file has been read. The change is looked for last, since a writer may finish and close meanwhile. */
-    boolean areAtWork() throws IOException {
+    /** The change is looked for last, since a writer may finish and close meanwhile. */
+    @Override
+    public boolean mayGrow() throws IOException {
         if (isOpenForWriting()) return true;
         awaitQuiet();
         try {

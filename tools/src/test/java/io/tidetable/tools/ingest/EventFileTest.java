@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
+import io.tidetable.tools.ingest.stream.FilePath;
 import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Input;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Spool;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.catalog.Rename;
+import io.tidetable.wire.names.FormerName;
+import io.tidetable.wire.names.FormerName.Fate;
+import io.tidetable.wire.names.SourceNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,10 +24,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -296,6 +304,53 @@ class EventFileTest {
         assertThatThrownBy(() -> read("user\na\n", "--column", "note=user")).hasMessageContaining("two fields");
     }
 
+    @ParameterizedTest
+    @CsvSource({"cents,true", "pence,false", "price.pence,false"})
+    void aValueUnderAReplacedNameNeedsOneInItsSuccessor(String old, boolean wasDeclared) throws IOException {
+        source = replacing(old, Fate.REPLACED);
+        String member = old.contains(".") ? "\"price\":{\"pence\":%s}" : "\"" + old + "\":%s";
+        String json = "{\"user\":\"a\"," + member + "%s}\n";
+        String csv = "user," + old + ",note\na,%s,%s\n";
+        for (String value : List.of("500", "\"unfit\""))
+            for (String text : List.of(
+                    csv.formatted(value, ""),
+                    csv.formatted(value, "NULL"),
+                    "user,%s\na,%s\n".formatted(old.toUpperCase(Locale.ROOT), value),
+                    json.formatted(value, ""),
+                    json.formatted(value, ",\"note\":null")))
+                for (String unknown : List.of("--ignore-unknown", "--encoding=UTF-8"))
+                    assertThatThrownBy(() -> read(text, "--null=NULL", unknown))
+                            .as(text)
+                            .hasMessageContaining("no longer reads '" + old + "'");
+
+        String kept = wasDeclared ? "[a, 500, x]" : "[a, 0, x]";
+        assertThat(read(csv.formatted(500, "x") + "b,,y\nc,,\n")).containsExactly(kept, "[b, 0, y]", "[c, 0, ]");
+        assertThat(read(json.formatted(500, ",\"note\":\"x\"") + json.formatted(null, ",\"note\":null")))
+                .containsExactly(kept, "[a, 0, ]");
+
+        var missing = new MissingFields();
+        new CommandLine(missing).parseArgs("--missing=note");
+        for (Schema eased : List.of(missing.excusedIn(source), source.withoutRules(0, 0))) {
+            source = eased;
+            assertThat(read(csv.formatted(500, ""))).hasSize(1);
+            assertThat(read(json.formatted(500, ""))).hasSize(1);
+        }
+    }
+
+    @Test
+    void anEmptyCellIsEnoughWhereTheTwoFieldsMayBeUnrelated() throws IOException {
+        source = replacing("cents", Fate.INFERRED);
+        assertThat(read("user,cents,note\na,500,\n")).containsExactly("[a, 500, ]");
+    }
+
+    /** With "note" in the place of that name. */
+    private static Schema replacing(String old, Fate fate) {
+        var names = SourceNames.NONE.with(List.of(new FormerName(old, fate, "note")));
+        List<Rename> pairs = Rename.replaced(names, ORDERS.fields());
+        return ORDERS.with(new Schema.Dropped(
+                pairs.isEmpty() ? Set.of() : Set.of(old), pairs, List.of(), names, List.of(), pairs));
+    }
+
     private List<String> read(String text, String... options) throws IOException {
         return read(text.getBytes(UTF_8), options);
     }
@@ -310,6 +365,7 @@ class EventFileTest {
                             file,
                             "input",
                             path,
+                            FilePath.of("input"),
                             Extent.whole(growing ? Extent.LastLine.HALF_WRITTEN : Extent.LastLine.WHOLE))
                     .read(spool, file.remarks(said::add), LineListener.NONE);
             spool.forEach(

@@ -9,6 +9,7 @@ import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.ingest.stream.FilePath;
 import io.tidetable.tools.ingest.stream.LinePlace;
 import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Fingerprint;
@@ -88,7 +89,7 @@ class EventSenderTest {
             var ends = LongStream.rangeClosed(1, RECORDS)
                     .mapToObj(n -> new LinePlace(n, n, n - 1, n, 0))
                     .toList();
-            var input = new EventInput(new EventFile(), "file", "file", Extent.FINISHED);
+            var input = new EventInput(new EventFile(), "file", "file", FilePath.of("file"), Extent.FINISHED);
             var print = new Fingerprint(0, "", new TreeMap<>(), Set.of());
             new EventSender(
                             client,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.tidetable.client.Schema;
+import io.tidetable.tools.ingest.stream.FilePath;
 import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.tools.ingest.stream.LinePlace;
 import io.tidetable.tools.ingest.stream.Skips;
@@ -88,7 +89,7 @@ class SkippedLinesTest {
 
     private Survey goOn(String read, int sentLines, String added) throws IOException {
         Path file = Files.writeString(folder.resolve("log"), read, encoding);
-        var input = new EventInput(new EventFile(), "log", file.toString(), Extent.FINISHED);
+        var input = new EventInput(new EventFile(), "log", file.toString(), FilePath.of("log"), Extent.FINISHED);
         var last = new LineListener() {
             LinePlace place = LinePlace.START;
 

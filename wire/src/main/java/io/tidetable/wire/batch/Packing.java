@@ -10,7 +10,7 @@ import java.util.List;
  * @param catalogVersion unless it is 0, new events are refused once the job has a later version than this
  * @param width how many fields the sender's schema has, or 0 if it does not say
  * @param droppedFields only from a client of 0.8.0: the numbers of the fields that the job had dropped, as far as that schema knows
- * @param namedFields the numbers of the fields that every event names
+ * @param namedFields the numbers of the fields that every event gives
  * @param checked the replaced fields for which the sender has checked each event
  */
 public record Packing(

@@ -24,7 +24,7 @@ public record FormerName(String name, Fate fate, String successor) {
 
     /** For an event that gives this name, and lacks the successor. */
     public String problem(String source) {
-        return ("field '%s' is missing, and the job no longer reads '%s'. Send '%1$s', if only as null. If the two are one field,"
+        return ("field '%s' is missing, and the job no longer reads '%s'. Give '%1$s' a value, or leave '%2$s' out. If the two are one field,"
                         + " deploy with --renamed %s.%2$s=%1$s. If they are unrelated, deploy with --drop field:%3$s.%2$s")
                 .formatted(successor, name, source);
     }

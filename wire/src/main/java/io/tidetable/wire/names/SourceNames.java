@@ -84,6 +84,20 @@ public record SourceNames(List<FormerName> former, List<String> optional) {
         return former.contains(FormerName.ignored(name));
     }
 
+    /** Whether a job or a deploy has said that the name is replaced. */
+    public boolean isReplaced(String name) {
+        for (FormerName each : former)
+            if (each.fate() == Fate.REPLACED && each.name().equals(name)) return true;
+        return false;
+    }
+
+    /** Whether some former name is a member of the object with that path, at any depth. */
+    public boolean hasNamesUnder(String path) {
+        for (FormerName each : former)
+            if (each.name().startsWith(path) && each.name().startsWith(".", path.length())) return true;
+        return false;
+    }
+
     /** Those that are replaced, by declaration or by inference. */
     public List<FormerName> replaced() {
         return former.stream()
