@@ -13,8 +13,10 @@ Found by a model that ran 1,500 seeds. The fault was in the simulator's check, a
 
 With a patience of 600 s and no other change, both seeds passed every check.
 
-**Fix.** `ScrubPasses` gives each pass a time at which it is due: the rest of 10 s, and the time to read the files that the pass began with at the promised pace, plus a quarter. After the 120 s, the wait goes on only while no pass is overdue. It still demands the same two passes under the same load. Both seeds pass on cfb39775 with this check.
+**Fix.** `ScrubPasses` gives each pass a time at which it is due: the rest of 10 s, and the time for the bytes that it has read at the promised pace, plus a quarter and a second. Those bytes count only up to the size of the files that the pass began with. After the 120 s, the wait goes on only if no pass has ever been overdue. It still demands the same two passes under the same load. Both seeds pass on cfb39775 with this check.
 
-**Rejected.** A longer patience would excuse a scrub that is too slow. Credit for each byte read would excuse a pass that chases growing files for ever. Stopping the clients first would no longer test the scrub beside writes.
+**A first fix was too loose.** It counted all bytes on the drive, of which a pass reads about three quarters, so a scrub at 60% of its pace could pass. It also forgot a late pass that had ended. A model found both by reading the check.
 
-**Tests.** `SlowScrubTest` has the case, which takes more than 120 s. It also shows that a scrub at a quarter of the promised pace fails the run, and that one which stands still fails it after 120 s, as before.
+**Rejected.** A longer patience would excuse a scrub that is too slow. Unbounded credit for each byte read would excuse a pass that chases growing files for ever. Stopping the clients first would no longer test the scrub beside writes.
+
+**Tests.** `SlowScrubTest` has the case, which takes more than 120 s. It also shows that a scrub at half the promised pace fails the run, that a late pass is remembered, and that one which stands still fails it after 120 s, as before.

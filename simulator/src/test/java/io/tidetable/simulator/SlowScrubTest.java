@@ -4,8 +4,13 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.simulator.check.ScrubPasses;
 import io.tidetable.simulator.check.Violation;
+import io.tidetable.simulator.disk.Mount;
+import io.tidetable.simulator.world.Server;
+import java.io.IOException;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** At the lowest bulk rate that a seed draws, the scrub reads 2 KiB a second, while clients keep making the files larger. */
@@ -34,12 +39,37 @@ class SlowScrubTest extends Script {
     }
 
     @Test
-    void aScrubThatIsSlowerThanPromisedFailsTheRun() {
+    void aScrubAtHalfThePromisedPaceFailsTheRunWhateverElseIsOnTheDrives() throws IOException {
         fill();
+        for (Server server : world.servers) {
+            Mount mount = server.drive().mount();
+            mount.open("never-read").write(mount.allocate(1 << 20), 0);
+        }
 
-        assertThatThrownBy(() -> trial.awaitScrub(4 * BULK_BYTES_PER_SECOND))
+        assertThatThrownBy(() -> trial.awaitScrub(2 * BULK_BYTES_PER_SECOND))
                 .isInstanceOf(Violation.class)
                 .hasMessageContaining("has not ended a whole pass");
+    }
+
+    @Test
+    void aPassThatWasLateIsRememberedOnceItHasEnded() {
+        serve();
+        Server late = follower();
+        var passes = new ScrubPasses(world, BULK_BYTES_PER_SECOND);
+        late.setPaused(true);
+        watch(passes, passes::overdue);
+        late.setPaused(false);
+
+        watch(passes, () -> passes.awaited().isEmpty());
+
+        assertThat(passes.overdue()).isTrue();
+    }
+
+    private void watch(ScrubPasses passes, BooleanSupplier until) {
+        trial.await(() -> {
+            String awaited = passes.awaited();
+            return until.getAsBoolean() ? "" : "still watching. " + awaited;
+        });
     }
 
     @Test

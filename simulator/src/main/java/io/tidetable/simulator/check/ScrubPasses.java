@@ -5,11 +5,12 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
- * Follows each node's scrub through the pass under way and one whole pass more. A pass is due once the files that it began
- * with can have been read at the promised pace, so files that are written later buy it no time.
+ * Follows each node's scrub through the pass under way and one whole pass more. A pass gets the time to read, at the promised
+ * pace, what it has read. That counts only up to the size of the files that it began with, so later writes buy it no time.
  */
 public final class ScrubPasses {
     /** The pace and the rest that docs/storage.md promises. They are not taken from the product, so that a change there shows. */
@@ -36,9 +37,9 @@ public final class ScrubPasses {
                 .collect(Collectors.joining());
     }
 
-    /** Whether the pass of any awaited node is overdue. */
+    /** Whether any pass has been overdue, even if it has ended since. */
     public boolean overdue() {
-        return nodes.stream().anyMatch(node -> node.awaited() && world.now() > node.dueAt());
+        return nodes.stream().anyMatch(node -> node.wasOverdue);
     }
 
     private final class Progress {
@@ -46,33 +47,47 @@ public final class ScrubPasses {
         final long wanted;
         long passes;
         long restEndsAt;
-        long bytes;
+        long driveBytes;
+        /** All that the scrub had read at the last look. */
+        long read;
+        /** The same before the first step whose wait falls into this pass. It is empty until a step has been seen. */
+        OptionalLong readBefore = OptionalLong.empty();
+
+        boolean wasOverdue;
 
         Progress(Server server) {
             this.server = server;
             wanted = server.damage.passes() + 2;
+            read = server.damage.scrubbedBytes();
             beginPass();
         }
 
         void look() {
-            if (server.damage.passes() > passes) beginPass();
-            if (world.now() <= restEndsAt)
-                bytes = Math.max(bytes, server.drive().bytes());
+            long readLast = read;
+            read = server.damage.scrubbedBytes();
+            wasOverdue |= awaited() && world.now() > dueAt();
+            if (server.damage.passes() > passes || (readBefore.isEmpty() && read > readLast)) {
+                beginPass();
+                readBefore = OptionalLong.of(readLast);
+            }
+            if (world.now() <= restEndsAt) driveBytes = Math.max(driveBytes, server.drive().bytes());
         }
 
         private void beginPass() {
             passes = server.damage.passes();
             restEndsAt = world.now() + REST_NANOS;
-            bytes = server.drive().bytes();
+            driveBytes = server.drive().bytes();
         }
 
         boolean awaited() {
             return server.running() && passes < wanted;
         }
 
-        /** A quarter more is for the disk's own time, and for the journal, which is read last. */
+        /** The scrub waits after each step, so it never needs time for bytes that it has yet to read. */
         long dueAt() {
-            return restEndsAt + bytes * SECOND / bytesPerSecond * 5 / 4;
+            long bytes = readBefore.isEmpty() ? driveBytes : Math.min(driveBytes, read - readBefore.getAsLong());
+            // A quarter and a second more are for the disk's own time.
+            return restEndsAt + bytes * SECOND / bytesPerSecond * 5 / 4 + SECOND;
         }
     }
 }
