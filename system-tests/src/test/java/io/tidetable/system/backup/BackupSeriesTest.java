@@ -226,6 +226,12 @@ class BackupSeriesTest extends LedgerCluster {
         assertThat(dataOf(alone.resolve(first.getFileName())))
                 .as("what a copy of the data folder does not need")
                 .doesNotExist();
+
+        Files.move(host, folder.resolve("lender-retired"));
+        Path pruned = backUp(alone, "--full");
+        backUp(alone, "--keep=1", "--full");
+        assertThat(pruned).as("once the original has gone").doesNotExist();
+        failToPrune(folder.resolve("lender-retired"), "another destination");
     }
 
     @Test

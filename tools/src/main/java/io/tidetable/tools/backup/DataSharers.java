@@ -31,6 +31,8 @@ record DataSharers(Path place) {
         data.write(NOTE + UUID.nameUUIDFromBytes(path), path);
         if (Files.isSymbolicLink(dataOf(place)))
             data.write(LINKED, dataOf(place).toRealPath().toString().getBytes(UTF_8));
+        // Only while the original exists does it show that the note came along in a copy, and not in a move.
+        else if (data.has(LINKED) && !showsSharer(LINKED, data)) data.delete(LINKED);
     }
 
     /** Why the data folder may have other users, and what to do about that. Empty if it is this place's alone. */
@@ -50,7 +52,7 @@ record DataSharers(Path place) {
 
     private static String linkAt(Path link) {
         return link + " is a link, so a copy of this destination may need the same files. Copy the destination with"
-                + " cp -rL and go on in the copy. To use another disk, link the whole destination";
+                + " cp -rL, delete data/" + LINKED + " in the copy, and go on there. To use another disk, link the whole destination";
     }
 
     /** A note may have come along in a copy of the data folder. */
