@@ -7,6 +7,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.tools.export.DerivedImports;
 import io.tidetable.tools.export.ImportedDeadlines;
+import io.tidetable.tools.export.ImportedExpiries;
 import io.tidetable.tools.export.ImportedRecords;
 import io.tidetable.tools.export.PackedRecords;
 import io.tidetable.tools.ingest.MissingFields;
@@ -51,6 +52,12 @@ public final class ImportCommand extends OneTableCommand {
             description = "Give each row the table's whole TTL. By default a row with expires_ms expires then.")
     private boolean restartLifetimes;
 
+    @Option(
+            names = "--ignore-expiries",
+            description = "Import the table although rows that were imported into another have expired, because these"
+                    + " rows do not count them.")
+    private boolean ignoreExpiries;
+
     @Mixin
     private InputOptions options = new InputOptions();
 
@@ -65,6 +72,7 @@ public final class ImportCommand extends OneTableCommand {
         Catalog catalog = client.map().catalog();
         var derived = new DerivedImports(client, catalog);
         if (!changes && !noChanges) derived.requireNoneFrom(table);
+        var expiries = new ImportedExpiries(client, catalog);
         try (Spool spool = newSpool(client.source(Catalog.IMPORT_PREFIX + table), catalog)) {
             JsonLinesReader.LineFormat format =
                     PackedRecords.areIn(table) ? new ImportedRecords(table, catalog, lines::add, remarks) : lines::add;
@@ -76,24 +84,30 @@ public final class ImportCommand extends OneTableCommand {
                         "the rows have expires_ms, but table '" + table + "' has no TTL. Nothing was sent."
                                 + " To keep them for good, also those that have expired since, add --restart-lifetimes");
             var deadlines = new ImportedDeadlines(catalog, table, System.currentTimeMillis(), !noChanges);
+            ImportedDeadlines.Survey survey = deadlines.survey(spool);
+            long expired = lines.expired() + survey.leftOut();
+            if (noChanges) expiries.requireNoneLeftOut(table, expired, restartLifetimes);
+            if (!ignoreExpiries) expiries.requireNoneCountedBy(table, "Nothing was sent");
             spool.dateBy(deadlines);
             if (noChanges) spool.makeNoChanges();
             if (spool.records() > 0) derived.note(table);
+            expiries.note(table, lines.expired() > 0 ? Long.MIN_VALUE : survey.firstMillis());
             // Fresh streams, since importing a file again must put its rows back.
             spool.sendRows(client, ProducerOptions.newStreamName("import"), true);
+            if (!ignoreExpiries) expiries.requireNoneCountedBy(table, "All rows were sent");
             if (lines.expired() > 0)
                 remark("left out " + lines.expired() + " rows that had expired before the backup was taken");
-            if (deadlines.leftOut() > 0)
-                remark("left out " + deadlines.leftOut() + " rows that have expired. --restart-lifetimes brings back"
+            if (survey.leftOut() > 0)
+                remark("left out " + survey.leftOut() + " rows that have expired. --restart-lifetimes brings back"
                         + " those that were live at the backup");
-            long rows = spool.records() - deadlines.leftOut();
+            long rows = spool.records() - survey.leftOut();
             report(
                     "imported " + rows + " rows into " + table
                             + (remarks.skipped() == 0 ? "" : "; skipped " + remarks.skipped() + " bad lines"),
                     JsonObjects.object()
                             .put("table", table)
                             .put("rows", rows)
-                            .put("expired_rows", lines.expired() + deadlines.leftOut())
+                            .put("expired_rows", expired)
                             .put("skipped_lines", remarks.skipped()));
         }
     }

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /** Who may call a node, on any of its ports. Safe to share between threads. */
 public final class Accounts {
-    /** The streams in which {@code ingest} lists a source's files, for all accounts. */
-    private static final Pattern FILE_INDEX = Pattern.compile("(file-(first|firsts|path)|stdin-unfinished)-");
+    /** The streams in which {@code ingest} lists a source's files, and {@code import} notes expiries, for all accounts. */
+    private static final Pattern SHARED_LISTS = Pattern.compile("(file-(first|firsts|path)|stdin-unfinished|import-first)-");
 
     private static final byte[] NO_HASH = new byte[32];
 
@@ -124,7 +124,7 @@ public final class Accounts {
         // The built-in streams need a second right, and all who have that right share them.
         boolean claims = entries.containsKey(caller.name())
                 && !builtIn.containsKey(caller.name())
-                && !FILE_INDEX.matcher(stream).lookingAt()
+                && !SHARED_LISTS.matcher(stream).lookingAt()
                 && StreamNotes.subjectOf(stream).isEmpty()
                 && Right.alsoNeededFor("", stream).isEmpty();
         return Optional.of(claims ? caller.name() : owner);

@@ -39,14 +39,19 @@ public record DerivedImports(Tidetable client, Catalog catalog) {
      * The catalog does not say where changes lead, so they may reach any table that a stage or a timer writes. An account whose rights
      * are limited to some tables is shown no duties.
      */
-    private boolean mayDerive(String table, String base) {
+    boolean mayDerive(String table, String base) {
         if (table.equals(base)
                 || Catalog.isBuiltIn(table)
                 || catalog.feeds().filling(table).isPresent()) return false;
         List<Duty> duties = catalog.duties();
-        if (duties.isEmpty()) return catalog.isWatched(catalog.tableIndex(base));
-        return duties.contains(new Duty(Duty.Kind.CHANGES, base))
-                && (duties.contains(new Duty(Duty.Kind.WRITERS, table)) || catalog.hasTimers());
+        return takesChanges(base)
+                && (duties.isEmpty() || duties.contains(new Duty(Duty.Kind.WRITERS, table)) || catalog.hasTimers());
+    }
+
+    boolean takesChanges(String table) {
+        return catalog.duties().isEmpty()
+                ? catalog.isWatched(catalog.tableIndex(table))
+                : catalog.duties().contains(new Duty(Duty.Kind.CHANGES, table));
     }
 
     private boolean mayBeMarked(String table) {

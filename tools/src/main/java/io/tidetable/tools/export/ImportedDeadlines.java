@@ -4,7 +4,10 @@ import io.tidetable.backup.ExpiredRows;
 import io.tidetable.tools.input.Spool;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.Deadlines;
+import java.io.IOException;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 
 /** An imported row expires when its line says, and at the latest after its table's TTL. A row that has expired is left out. */
 public final class ImportedDeadlines implements Spool.Dating {
@@ -12,7 +15,9 @@ public final class ImportedDeadlines implements Spool.Dating {
     private final long nowMillis;
     private final long ttlMillis;
     private final boolean makesChanges;
-    private long leftOut;
+
+    /** @param firstMillis the earliest time at which a line says that its row expires, or {@link Long#MAX_VALUE} */
+    public record Survey(long leftOut, long firstMillis) {}
 
     public ImportedDeadlines(Catalog catalog, String table, long nowMillis, boolean makesChanges) {
         expired = ExpiredRows.at(catalog, table, nowMillis);
@@ -28,15 +33,20 @@ public final class ImportedDeadlines implements Spool.Dating {
 
     @Override
     public OptionalLong of(long deadline, byte[] bytes, int from, int to) {
-        if (deadline < 0 || expired.hasPassed(deadline, bytes, from, to)) {
-            leftOut++;
-            return OptionalLong.empty();
-        }
+        if (deadline < 0 || expired.hasPassed(deadline, bytes, from, to)) return OptionalLong.empty();
         long kept = deadline == Deadlines.NEVER || deadline - nowMillis > ttlMillis ? Deadlines.RENEWED : deadline;
         return OptionalLong.of(makesChanges ? Deadlines.asChange(kept) : kept);
     }
 
-    public long leftOut() {
-        return leftOut;
+    public Survey survey(Spool rows) throws IOException {
+        var leftOut = new LongAdder();
+        var first = new LongAccumulator(Math::min, Long.MAX_VALUE);
+        rows.tryDating((deadline, bytes, from, to) -> {
+            OptionalLong value = of(deadline, bytes, from, to);
+            if (value.isEmpty()) leftOut.increment();
+            if (deadline != Deadlines.NEVER) first.accumulate(deadline);
+            return value;
+        });
+        return new Survey(leftOut.sum(), first.get());
     }
 }

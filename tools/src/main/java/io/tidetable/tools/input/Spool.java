@@ -156,6 +156,11 @@ public final class Spool implements AutoCloseable {
         }
     }
 
+    /** Shows that rule each row, if rows have their deadlines, and sends nothing. */
+    public void tryDating(Dating trial) throws IOException {
+        if (hasDeadlines()) forEach(records, (bytes, from, length) -> date(trial, bytes, from, length, (_, _, _) -> {}));
+    }
+
     /** Sends the records at offsets that are taken, so that the cluster compares them and applies none. */
     public void compareEvents(Tidetable client, String stream, long committed) throws IOException {
         send(client, List.of(eventStream(stream, 0)), "Comparing", Math.min(committed, records), COMPARED_BATCH_BYTES);
@@ -202,7 +207,7 @@ public final class Spool implements AutoCloseable {
             }
             forEach(count, (bytes, from, length) -> {
                 StreamWriter writer = writers.get(writers.size() == 1 ? 0 : writerOfKey(bytes, from, writers.size()));
-                if (dated) addDated(writer, bytes, from, length);
+                if (dated) date(dating, bytes, from, length, writer::add);
                 else if (makesChanges) writer.add(bytes, from, length);
                 else addRenewed(writer, bytes, from, length);
             });
@@ -218,7 +223,7 @@ public final class Spool implements AutoCloseable {
         writer.add(record, 0, record.length);
     }
 
-    private void addDated(StreamWriter writer, byte[] bytes, int from, int length) {
+    private static void date(Dating dating, byte[] bytes, int from, int length, Visitor next) throws IOException {
         PackedReader in = new PackedReader(bytes, from, from + length);
         in.skip(in.length());
         int keyEnd = in.position();
@@ -226,10 +231,10 @@ public final class Spool implements AutoCloseable {
         OptionalLong value = dating.of(deadline, bytes, in.position(), from + length);
         if (value.isEmpty()) return;
         if (value.getAsLong() == deadline) {
-            writer.add(bytes, from, length);
+            next.record(bytes, from, length);
         } else {
             byte[] record = Deadlines.dated(bytes, from, keyEnd, value.getAsLong(), in.position(), from + length);
-            writer.add(record, 0, record.length);
+            next.record(record, 0, record.length);
         }
     }
 
