@@ -11,6 +11,7 @@ import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -52,6 +53,12 @@ public final class BackupCommand extends DataCommand {
                     "Store secret parameters too, in clear. By default they are left out, and restore asks for them.")
     private boolean withSecrets;
 
+    @Option(
+            names = "--with-param",
+            paramLabel = "NAME",
+            description = "Store this parameter although it looks like a secret. May be repeated.")
+    private List<String> storedParameters = new ArrayList<>();
+
     @Option(names = "--job", paramLabel = "NAME", description = "Back up this job alone. Default: all jobs.")
     private @Nullable String onlyJob;
 
@@ -69,7 +76,7 @@ public final class BackupCommand extends DataCommand {
                 .filter(job -> onlyJob == null && !job.isStarting())
                 .toList();
         var saver = new ClusterSaver(
-                cluster.clientOptions(), BackupLocation.crew(address, shared, this::remark), withSecrets);
+                cluster.clientOptions(), BackupLocation.crew(address, shared, this::remark), name -> withSecrets || storedParameters.contains(name));
         ClusterSaver.Result backup = saver.save(
                 onlyJob == null ? client : client.job(onlyJob),
                 Optional.ofNullable(onlyJob).flatMap(client.map().jobs()::named),

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.JobId;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.settings.Settings;
 import io.tidetable.tools.text.Printable;
@@ -31,7 +32,8 @@ final class RestoredSecrets {
     private @Nullable Path settings;
 
     /**
-     * @param backups the parameters of the first need no job's name
+     * A name without a job is main's, as in every settings file. On the command line it may also be that of the only job restored.
+     *
      * @throws IllegalStateException naming every value that is missing
      */
     List<JobBackup> addedTo(List<JobBackup> backups) throws IOException {
@@ -45,7 +47,9 @@ final class RestoredSecrets {
             List<JobSpec.Parameter> given = new ArrayList<>();
             for (String name : backup.manifest().secrets()) {
                 String qualified = backup.name() + ":" + name;
-                String key = whole.isEmpty() && !values.containsKey(qualified) ? name : qualified;
+                boolean mayBeBare = backup.name().equals(JobId.MAIN.name())
+                        || (backups.size() == 1 && parameters.containsKey(name));
+                String key = mayBeBare && !values.containsKey(qualified) ? name : qualified;
                 String value = values.get(key);
                 if (value == null) missing.add("--param " + key + "=VALUE");
                 else given.add(new JobSpec.Parameter(name, value));

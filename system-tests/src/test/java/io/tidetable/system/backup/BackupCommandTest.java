@@ -48,7 +48,9 @@ class BackupCommandTest extends LedgerCluster {
         run("job", "deploy", "--param", "token=hunter2").json();
         assertThat(run("backup", backup).err()).contains("leaves out the secret parameters [token]");
         run("backup", folder.resolve("with-secrets"), "--with-secrets").json();
+        run("backup", folder.resolve("with-token"), "--with-param=token").json();
         run("job", "deploy", "--drop-param", "token").json();
+        assertThat(filesWith("hunter2", folder.resolve("with-token"))).hasSize(1);
         assertThat(filesWith("hunter2", backup)).isEmpty();
         assertThat(filesWith("hunter2", folder.resolve("with-secrets"))).hasSize(1);
         String secret = "--param=token=hunter2";

@@ -15,6 +15,8 @@ import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Grant;
 import io.tidetable.net.transport.Address;
 import io.tidetable.system.support.TeamJob;
+import io.tidetable.system.support.Run;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.tools.backup.BackupAddress;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.cluster.ClusterFolder;
@@ -360,9 +362,12 @@ class SeveralJobsTest {
 
     @Test
     @Order(Order.DEFAULT + 1)
-    void aRemovedJobComesBackFromABackupAndItsFollowerLoadsItAgain() {
+    void aRemovedJobComesBackFromABackupAndItsFollowerLoadsItAgain() throws IOException {
         Map<String, Long> rows = Teams.sums(client, "red");
-        teams.run("backup", folder.resolve("backup"), "--shared").json();
+        teams.run("job", "deploy", "--name", "red", "--param", "token=hunter2").json();
+        Run saved = teams.run("backup", folder.resolve("backup"), "--shared");
+        saved.json();
+        assertThat(saved.err()).contains("[token] of job 'red'");
         // That would delete the only backup of the other jobs.
         assertThat(teams.run("backup", folder.resolve("backup"), "--job", "main", "--keep", 1)
                         .error())
@@ -373,11 +378,23 @@ class SeveralJobsTest {
         teams.run("job", "remove", "red").json();
         assertThat(teams.processesOf("red")).isEmpty();
 
-        assertThat(teams.run("restore", folder.resolve("backup"), "--shared", "--job", "red")
+        assertThat(teams.run("restore", folder.resolve("backup"), "--shared").error())
+                .contains("--param red:token=VALUE");
+        assertThat(teams.run("restore", folder.resolve("backup"), "--shared", "--job=red", "--param=blue:token=other")
+                        .error())
+                .contains("token=VALUE");
+        Path mains = Files.writeString(folder.resolve("main.conf"), "param = token=of-main\n");
+        assertThat(teams.run("restore", folder.resolve("backup"), "--shared", "--job=red", "--config", mains)
+                        .error())
+                .contains("--param red:token=VALUE");
+        assertThat(teams.listed("red").isMissingNode()).isTrue();
+        assertThat(teams.run("restore", folder.resolve("backup"), "--shared", "--job=red", "--param=token=hunter2")
                         .error())
                 .contains("--accept-repeats blue");
-        teams.run("restore", folder.resolve("backup"), "--shared", "--job", "red", "--accept-repeats", "blue")
+        teams.run("restore", folder.resolve("backup"), "--shared", "--job=red", "--param=red:token=hunter2", "--accept-repeats=blue")
                 .json();
+        Futures.await(client.refresh());
+        assertThat(client.job("red").admin().job().job().parameters()).contains(new JobSpec.Parameter("token", "hunter2"));
 
         assertThat(client.session().get("red", "ahead").row()).hasToString("{\"sum\":5}");
         assertThat(Teams.sums(client, "red")).isEqualTo(rows);

@@ -20,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
  * to an output, both kept for so many seconds. With {@code follows} it takes both of the job of that name.
  * With {@code trouble} it goes
  * wrong on the key "poison": it loops, fills the heap or ends its process. The trouble "thread" starts one that never ends. With {@code crash_while} it ends its process whenever it
- * is loaded while that file exists.
+ * is loaded while that file exists. It ignores the secret {@code token}.
  */
 public final class TeamJob implements Job {
     public static final String POISON = "poison";
@@ -31,6 +31,7 @@ public final class TeamJob implements Job {
     public void define(JobBuilder job) {
         String name = job.parameter("table", "sums");
         String trouble = job.parameter("trouble", "");
+        job.parameter("token", "");
         String marker = job.parameter("crash_while", "");
         if (!marker.isEmpty() && Files.exists(Path.of(marker))) crash();
 

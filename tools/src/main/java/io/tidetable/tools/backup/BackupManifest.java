@@ -10,6 +10,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -89,9 +90,10 @@ public record BackupManifest(
         dir.write(FILE, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(json));
     }
 
-    public BackupManifest withoutSecrets() {
+    /** @param storedAnyway gets a secret parameter's name */
+    public BackupManifest withoutSecrets(Predicate<String> storedAnyway) {
         List<JobSpec.Parameter> hidden =
-                parameters.stream().filter(SecretParameters::isSecret).toList();
+                parameters.stream().filter(each -> SecretParameters.isSecret(each) && !storedAnyway.test(each.name())).toList();
         return with(
                 parameters.stream().filter(each -> !hidden.contains(each)).toList(),
                 hidden.stream().map(JobSpec.Parameter::name).toList());

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,9 +35,9 @@ import java.util.stream.Collectors;
 /**
  * Adds a backup of some jobs to a place.
  *
- * @param withSecrets whether the backup holds the jobs' secret parameters
+ * @param storesSecret whether the backup holds the secret parameter of that name
  */
-public record ClusterSaver(ClientOptions options, Crew crew, boolean withSecrets) {
+public record ClusterSaver(ClientOptions options, Crew crew, Predicate<String> storesSecret) {
     /**
      * @param named by the job's name
      * @param writtenBytes the size of the layers that this backup wrote
@@ -81,7 +82,7 @@ public record ClusterSaver(ClientOptions options, Crew crew, boolean withSecrets
                     .save(last.values().stream()
                             .filter(old -> !full && old.cluster() == job.map().cluster())
                             .findFirst());
-            manifests.put(job.jobId().name(), withSecrets ? saved.manifest() : withoutSecrets(job, saved.manifest()));
+            manifests.put(job.jobId().name(), withoutSecrets(job, saved.manifest()));
             saved.parts().all().forEach(parts::add);
         }
         feeds.values().removeIf(Optional::isEmpty);
@@ -128,12 +129,13 @@ public record ClusterSaver(ClientOptions options, Crew crew, boolean withSecrets
     }
 
     private BackupManifest withoutSecrets(Tidetable job, BackupManifest whole) {
-        BackupManifest manifest = whole.withoutSecrets();
+        BackupManifest manifest = whole.withoutSecrets(storesSecret);
         if (!manifest.secrets().isEmpty())
             crew.remark()
                     .accept(Printable.printable(
                             "the backup leaves out the secret parameters " + manifest.secrets() + " of job '"
-                                    + job.jobId().name() + "'. Keep their values, since restore will ask for them"));
+                                    + job.jobId().name() + "'. Keep their values, since restore will ask for them."
+ + " To store one that is no secret, add --with-param NAME"));
         return manifest;
     }
 
