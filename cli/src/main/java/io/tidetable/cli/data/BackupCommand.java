@@ -76,7 +76,9 @@ public final class BackupCommand extends DataCommand {
                 .filter(job -> onlyJob == null && !job.isStarting())
                 .toList();
         var saver = new ClusterSaver(
-                cluster.clientOptions(), BackupLocation.crew(address, shared, this::remark), name -> withSecrets || storedParameters.contains(name));
+                cluster.clientOptions(),
+                BackupLocation.crew(address, shared, this::remark),
+                name -> withSecrets || storedParameters.contains(name));
         ClusterSaver.Result backup = saver.save(
                 onlyJob == null ? client : client.job(onlyJob),
                 Optional.ofNullable(onlyJob).flatMap(client.map().jobs()::named),

@@ -40,9 +40,20 @@ class JobSummaryTest {
 
     @ParameterizedTest
     @CsvSource({
-        "dbpass, hunter2", "DB_PASSWORD, 1234", "password_prod, 123456", "APIKEY, abc", "api_key_2, 12345678",
-        "api_keys, abc", "token_github, abc", "githubTokenOld, abc", "tokens, abc", "salt, -7391", "oauth, abc",
-        "authorization, Bearer abc", "signer, -----BEGIN RSA PRIVATE KEY-----", "db, host=a password=b"
+        "dbpass, hunter2",
+        "DB_PASSWORD, 1234",
+        "password_prod, 123456",
+        "APIKEY, abc",
+        "api_key_2, 12345678",
+        "api_keys, abc",
+        "token_github, abc",
+        "githubTokenOld, abc",
+        "tokens, abc",
+        "salt, -7391",
+        "oauth, abc",
+        "authorization, Bearer abc",
+        "signer, -----BEGIN RSA PRIVATE KEY-----",
+        "db, host=a password=b"
     })
     void hidesASecretHoweverItsNameIsWritten(String name, String value) {
         assertThat(shown(name, value)).contains(name + "=***");

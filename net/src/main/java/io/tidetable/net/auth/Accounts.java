@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 /** Who may call a node, on any of its ports. Safe to share between threads. */
 public final class Accounts {
     /** The streams in which {@code ingest} lists a source's files, and {@code import} notes expiries, for all accounts. */
-    private static final Pattern SHARED_LISTS = Pattern.compile("(file-(first|firsts|path)|stdin-unfinished|import-first)-");
+    private static final Pattern SHARED_LISTS =
+            Pattern.compile("(file-(first|firsts|path)|stdin-unfinished|import-first)-");
 
     private static final byte[] NO_HASH = new byte[32];
 

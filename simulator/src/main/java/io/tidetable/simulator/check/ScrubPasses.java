@@ -70,7 +70,8 @@ public final class ScrubPasses {
                 beginPass();
                 readBefore = OptionalLong.of(readLast);
             }
-            if (world.now() <= restEndsAt) driveBytes = Math.max(driveBytes, server.drive().bytes());
+            if (world.now() <= restEndsAt)
+                driveBytes = Math.max(driveBytes, server.drive().bytes());
         }
 
         private void beginPass() {

@@ -54,8 +54,12 @@ class ImportedExpiriesTest {
         Path jar = LedgerJob.writeJar(Passes.class, folder.resolve("job.jar"));
         cluster = LocalCluster.start(
                 folder.resolve("cluster"),
-                LocalCluster.Options.DEFAULTS.with("partitions", 4).with("job", jar).with("memory-limit", "4GiB"));
-        Run.on(cluster, "job", "deploy", jar, "--name=follower", "--partitions=4", "--param=follows=1").json();
+                LocalCluster.Options.DEFAULTS
+                        .with("partitions", 4)
+                        .with("job", jar)
+                        .with("memory-limit", "4GiB"));
+        Run.on(cluster, "job", "deploy", jar, "--name=follower", "--partitions=4", "--param=follows=1")
+                .json();
     }
 
     @AfterAll
@@ -75,7 +79,8 @@ class ImportedExpiriesTest {
         assertThat(load("passes", gone, "--no-changes").error())
                 .contains("1 rows have expired", "Nothing was sent", "--restart-lifetimes");
         Path unreported = pass("\"expires_ms\": 1, \"expired\": true");
-        assertThat(load("passes", unreported, "--no-changes", "--restart-lifetimes").error())
+        assertThat(load("passes", unreported, "--no-changes", "--restart-lifetimes")
+                        .error())
                 .contains("\"expired\": true");
         load("passes", gone, "--no-changes", "--restart-lifetimes").json();
         load("holders", file(COUNT)).json();
@@ -90,7 +95,9 @@ class ImportedExpiriesTest {
     }
 
     private static Run load(Object... arguments) {
-        return Run.on(cluster, Stream.concat(Stream.of("import"), Stream.of(arguments)).toArray());
+        return Run.on(
+                cluster,
+                Stream.concat(Stream.of("import"), Stream.of(arguments)).toArray());
     }
 
     private static Path pass(String expiry) throws IOException {

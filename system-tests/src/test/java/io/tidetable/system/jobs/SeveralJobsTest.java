@@ -14,13 +14,13 @@ import io.tidetable.client.Update;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Grant;
 import io.tidetable.net.transport.Address;
-import io.tidetable.system.support.TeamJob;
 import io.tidetable.system.support.Run;
-import io.tidetable.wire.JobSpec;
+import io.tidetable.system.support.TeamJob;
 import io.tidetable.tools.backup.BackupAddress;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.cluster.ClusterFolder;
 import io.tidetable.tools.cluster.LocalNode;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import java.io.IOException;
 import java.net.URI;
@@ -391,10 +391,17 @@ class SeveralJobsTest {
         assertThat(teams.run("restore", folder.resolve("backup"), "--shared", "--job=red", "--param=token=hunter2")
                         .error())
                 .contains("--accept-repeats blue");
-        teams.run("restore", folder.resolve("backup"), "--shared", "--job=red", "--param=red:token=hunter2", "--accept-repeats=blue")
+        teams.run(
+                        "restore",
+                        folder.resolve("backup"),
+                        "--shared",
+                        "--job=red",
+                        "--param=red:token=hunter2",
+                        "--accept-repeats=blue")
                 .json();
         Futures.await(client.refresh());
-        assertThat(client.job("red").admin().job().job().parameters()).contains(new JobSpec.Parameter("token", "hunter2"));
+        assertThat(client.job("red").admin().job().job().parameters())
+                .contains(new JobSpec.Parameter("token", "hunter2"));
 
         assertThat(client.session().get("red", "ahead").row()).hasToString("{\"sum\":5}");
         assertThat(Teams.sums(client, "red")).isEqualTo(rows);

@@ -92,8 +92,9 @@ public record BackupManifest(
 
     /** @param storedAnyway gets a secret parameter's name */
     public BackupManifest withoutSecrets(Predicate<String> storedAnyway) {
-        List<JobSpec.Parameter> hidden =
-                parameters.stream().filter(each -> SecretParameters.isSecret(each) && !storedAnyway.test(each.name())).toList();
+        List<JobSpec.Parameter> hidden = parameters.stream()
+                .filter(each -> SecretParameters.isSecret(each) && !storedAnyway.test(each.name()))
+                .toList();
         return with(
                 parameters.stream().filter(each -> !hidden.contains(each)).toList(),
                 hidden.stream().map(JobSpec.Parameter::name).toList());

@@ -52,7 +52,8 @@ record DataSharers(Path place) {
 
     private static String linkAt(Path link) {
         return link + " is a link, so a copy of this destination may need the same files. Copy the destination with"
-                + " cp -rL, delete data/" + LINKED + " in the copy, and go on there. To use another disk, link the whole destination";
+                + " cp -rL, delete data/" + LINKED
+                + " in the copy, and go on there. To use another disk, link the whole destination";
     }
 
     /** A note may have come along in a copy of the data folder. */

@@ -27,16 +27,18 @@ public record ImportedExpiries(Tidetable client, Catalog catalog) {
     public void requireNoneLeftOut(String base, long leftOut, boolean restartsLifetimes) throws IOException {
         if (leftOut == 0 || !derived().takesChanges(base)) return;
         String revival = restartsLifetimes ? "take \"expired\": true out of their lines" : "add --restart-lifetimes";
-        throw new IOException(("%d rows have expired, and with --no-changes the tables that derive from '%s' would count"
-                        + " them for good. Nothing was sent. To bring the rows back until they expire again, %s. To keep"
-                        + " them gone, use restore, or import this table alone, with --changes")
-                .formatted(leftOut, base, revival));
+        throw new IOException(
+                ("%d rows have expired, and with --no-changes the tables that derive from '%s' would count"
+                                + " them for good. Nothing was sent. To bring the rows back until they expire again, %s. To keep"
+                                + " them gone, use restore, or import this table alone, with --changes")
+                        .formatted(leftOut, base, revival));
     }
 
     /** Call it before any row is sent to the table. */
     public void note(String base, long firstDeadline) {
         if (firstDeadline == Long.MAX_VALUE || !catalog.isWatched(catalog.tableIndex(base))) return;
-        var state = new StreamState(ByteBuffer.allocate(Long.BYTES).putLong(firstDeadline).array());
+        var state = new StreamState(
+                ByteBuffer.allocate(Long.BYTES).putLong(firstDeadline).array());
         for (var mark = mark(client, base); firstDeadline < deadlineIn(mark); mark = mark(client, base)) {
             var empty = new EventBatch(client.source(Catalog.IMPORT_PREFIX + base));
             try {
@@ -57,7 +59,11 @@ public record ImportedExpiries(Tidetable client, Catalog catalog) {
             if (!derived().mayDerive(table, watched)) continue;
             Optional<Feed> feed = catalog.feeds().filling(watched);
             String base = feed.map(Feed::upstream).orElse(watched);
-            boolean mayExpire = feed.isPresent() || ImportedDeadlines.ttlMillis(catalog, base) > 0;
+            Catalog.Table shown = catalog.tables().get(catalog.tableIndex(watched));
+            // An account sees neither the fields nor the TTL of a table on which it has no right.
+            boolean mayExpire = feed.isPresent()
+                    || shown.expiryMillis() > 0
+                    || shown.fields().isEmpty();
             if (mayExpire && mayHaveExpired(base))
                 throw new IOException(("'%s' may derive from '%2$s', and rows that were imported into '%2$s' may have"
                                 + " expired. %3$s. If these rows count those, they would do so for good: import '%2$s'"

@@ -158,7 +158,8 @@ public final class Spool implements AutoCloseable {
 
     /** Shows that rule each row, if rows have their deadlines, and sends nothing. */
     public void tryDating(Dating trial) throws IOException {
-        if (hasDeadlines()) forEach(records, (bytes, from, length) -> date(trial, bytes, from, length, (_, _, _) -> {}));
+        if (hasDeadlines())
+            forEach(records, (bytes, from, length) -> date(trial, bytes, from, length, (_, _, _) -> {}));
     }
 
     /** Sends the records at offsets that are taken, so that the cluster compares them and applies none. */

@@ -19,7 +19,8 @@ public final class SecretParameters {
     /** "token" may be a secret number. "max_tokens" and "hot_key_limit" count something. */
     private static final Pattern WORDS_OF_SECRET_NUMBER = Pattern.compile(PLAIN + "|(" + ENDING + ") *$");
 
-    private static final Pattern BETWEEN_WORDS = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})");
+    private static final Pattern BETWEEN_WORDS =
+            Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})");
     private static final Pattern EASILY_GUESSED = Pattern.compile("(?i)|true|false|-?\\d{1,3}|-?\\d*\\.\\d+");
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,10}");
 
@@ -37,6 +38,8 @@ public final class SecretParameters {
         if (EASILY_GUESSED.matcher(value).matches()) return false;
         String name = KAFKA_NAMES.matcher(parameter.name()).replaceFirst("");
         String words = BETWEEN_WORDS.matcher(name).replaceAll(" ").toLowerCase(Locale.ROOT);
-        return (NUMBER.matcher(value).matches() ? WORDS_OF_SECRET_NUMBER : TELLING_WORDS).matcher(words).find();
+        return (NUMBER.matcher(value).matches() ? WORDS_OF_SECRET_NUMBER : TELLING_WORDS)
+                .matcher(words)
+                .find();
     }
 }

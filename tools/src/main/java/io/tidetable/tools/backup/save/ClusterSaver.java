@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -135,7 +134,7 @@ public record ClusterSaver(ClientOptions options, Crew crew, Predicate<String> s
                     .accept(Printable.printable(
                             "the backup leaves out the secret parameters " + manifest.secrets() + " of job '"
                                     + job.jobId().name() + "'. Keep their values, since restore will ask for them."
- + " To store one that is no secret, add --with-param NAME"));
+                                    + " To store one that is no secret, add --with-param NAME"));
         return manifest;
     }
 
