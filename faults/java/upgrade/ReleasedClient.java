@@ -1,5 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Credentials;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Producer;
@@ -9,6 +11,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Scanner;
 import java.util.StringJoiner;
@@ -32,6 +35,7 @@ public final class ReleasedClient {
                             case "send" -> send(client.source("plays"), producer, words);
                             case "add" -> add(session, words.next(), words.nextLong());
                             case "list" -> list(client, session);
+                            case "erase" -> erase(addresses, RowKey.of(words.next(), words.next()), words.nextLine());
                             default -> throw new IllegalArgumentException("unknown command");
                         });
             }
@@ -55,6 +59,15 @@ public final class ReleasedClient {
     private static String add(Session session, String key, long points) {
         session.update(Update.of("totals", key).add("sum", points));
         return String.valueOf(session.get("totals", key).row().getLong("sum"));
+    }
+
+    /** Gives the number of rows that existed. */
+    private static String erase(String[] addresses, RowKey row, String credentialsFile) {
+        var options = ClientOptions.of(List.of(addresses))
+                .withCredentials(Credentials.read(Path.of(credentialsFile.strip())));
+        try (Tidetable admin = Tidetable.connect(options)) {
+            return String.valueOf(admin.erase(List.of(row)).rows());
+        }
     }
 
     /** Gives each row's key, its sum in the listing, and its sum when it is read. */
