@@ -13,11 +13,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +62,7 @@ public final class Brokers implements AutoCloseable {
         Duration patience = Duration.ofMillis(TIMEOUT_MILLIS);
         try (var consumer = BoundedConsumer.of(settings.consumerConfig(CHECK_FETCH_BYTES), bytes)) {
             long next = tail.recent().getFirst().offset();
-            OffsetAndTimestamp newer = tail.datedFrom() >= next || tail.newestMillis() == Long.MAX_VALUE
+            OffsetAndTimestamp newer = tail.datedFrom() > next || tail.newestMillis() == Long.MAX_VALUE
                     ? null
                     : consumer.offsetsForTimes(Map.of(partition, tail.newestMillis() + 1), patience)
                             .get(partition);
@@ -77,7 +85,28 @@ public final class Brokers implements AutoCloseable {
                 if (reached == next) throw new TimeoutException("the leader of " + partition + " sends no records");
                 next = reached;
             }
-            return witnessed ? LogCheck.Evidence.FOR : LogCheck.Evidence.NONE;
+            if (witnessed) return LogCheck.Evidence.FOR;
+            // Without any newer record, the timestamps would not have shown another log's records either.
+            return newer != null && isCompacted(settings) ? LogCheck.Evidence.COMPACTED : LogCheck.Evidence.NONE;
+        }
+    }
+
+    /** False too if the account may not ask. */
+    private static boolean isCompacted(SourceSettings settings) {
+        var topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
+        try (var brokers = new Brokers(settings)) {
+            ConfigEntry policy = brokers.admin
+                    .describeConfigs(List.of(topic), new DescribeConfigsOptions().timeoutMs(TIMEOUT_MILLIS))
+                    .all()
+                    .get()
+                    .getOrDefault(topic, new Config(List.of()))
+                    .get(TopicConfig.CLEANUP_POLICY_CONFIG);
+            return policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof AuthorizationException) return false;
+            throw new KafkaException(e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
         }
     }
 

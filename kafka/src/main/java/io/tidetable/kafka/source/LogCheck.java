@@ -18,7 +18,7 @@ final class LogCheck {
         /** The consumer is back at the last record that was read. */
         FETCHING,
         DIFFERENT,
-        /** It has none of the last records that were read. Compaction does that, but so does a restore. */
+        /** It has none of the last records that were read, and compaction does not explain that. */
         UNVERIFIED
     }
 
@@ -28,6 +28,8 @@ final class LogCheck {
         FOR,
         /** It has a record that the tail {@link ReadTail#excludes excludes}. */
         AGAINST,
+        /** It has neither, but the topic is compacted. The records that are newer than all that were read lie after those. */
+        COMPACTED,
         NONE
     }
 
@@ -96,11 +98,11 @@ final class LogCheck {
             Evidence evidence =
                     !found ? compare.apply(tail) : tail.excludes(records.getFirst()) ? Evidence.AGAINST : Evidence.FOR;
             state = switch (evidence) {
-                case FOR -> State.SAME;
+                case FOR, COMPACTED -> State.SAME;
                 case AGAINST -> State.DIFFERENT;
                 case NONE -> readsUnverified ? State.SAME : State.UNVERIFIED;
             };
-            if (evidence == Evidence.NONE && readsUnverified) unproven = true;
+            if (state == State.SAME && evidence != Evidence.FOR) unproven = true;
             if (leaderEpoch == UNSEEN && !records.isEmpty()) leaderEpoch = epochOf(records.getFirst());
             return Verdict.GO_BACK;
         }

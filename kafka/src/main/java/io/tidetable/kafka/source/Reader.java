@@ -241,7 +241,8 @@ final class Reader implements Runnable {
         if (at == null || stream.check.state() != LogCheck.State.UNVERIFIED) return;
         stream.stopAlone(
                 ("offset %d%s is next, but the last records that were read are gone, so this may be another log. If the topic"
-                                + " has been restored from a snapshot, rewind the source. If it has only been compacted, deploy with %s=read")
+                                + " has been restored from a snapshot, rewind the source. Otherwise deploy with %s=read."
+                                + " A compacted topic goes on by itself if it has a newer record, and the account may describe its configs")
                         .formatted(at.offset(), where(stream), settings.format().parameter(Leniency.UNVERIFIED)),
                 RETRY_UNVERIFIED);
     }

@@ -2,6 +2,7 @@ package io.tidetable.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.kafka.source.LogCheck.State;
 import io.tidetable.kafka.source.LogCheck.Verdict;
@@ -30,11 +31,13 @@ class LogCheckTest {
     /** What Kafka has now before offset 60. */
     private List<ConsumerRecord<ByteBuffer, ByteBuffer>> log = read;
 
+    private LogCheck.Evidence withoutWitness = LogCheck.Evidence.NONE;
+
     private LogCheck check = new LogCheck(this::compare, false);
 
     private LogCheck.Evidence compare(ReadTail tail) {
         if (log.stream().anyMatch(tail::excludes)) return LogCheck.Evidence.AGAINST;
-        return log.stream().anyMatch(tail::includes) ? LogCheck.Evidence.FOR : LogCheck.Evidence.NONE;
+        return log.stream().anyMatch(tail::includes) ? LogCheck.Evidence.FOR : withoutWitness;
     }
 
     @BeforeEach
@@ -70,7 +73,7 @@ class LogCheckTest {
         assertThat(check.state()).isEqualTo(State.SAME);
     }
 
-    /** The topic's present policy says nothing of what it was, and is not asked for. */
+    /** The topic's present policy says nothing of what it was, and does not matter here. */
     @Test
     void aSilenceIsCheckedOnceAndRecordsThatWereCompactedAwayProveNothing() {
         assertThat(afterGapAtTheLastRecord(read.get(3), read.get(25))).isEqualTo(State.SAME);
@@ -103,6 +106,20 @@ class LogCheckTest {
         check.startFrom(state.tail());
         assertThat(afterGapAtTheLastRecord(read.get(3))).isEqualTo(State.SAME);
         assertThat(check.isUnproven()).isTrue();
+    }
+
+    @Test
+    void orTheTopicIsCompacted() {
+        withoutWitness = LogCheck.Evidence.COMPACTED;
+        assertThat(afterGapAtTheLastRecord(read.get(3))).isEqualTo(State.SAME);
+        assertThat(check.isUnproven()).isTrue();
+    }
+
+    @Test
+    void expectedToFailARestoredCompactedLogWithOldTimestampsIsNotReadOn() {
+        withoutWitness = LogCheck.Evidence.COMPACTED;
+        State after = afterGapAtTheLastRecord(record(1, 40, "of another log"));
+        assertThatThrownBy(() -> assertThat(after).isNotEqualTo(State.SAME)).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -61,6 +61,7 @@ final class Broker implements AutoCloseable {
                 listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader="%s";
                 log.dirs=%s
                 metric.reporters=
+                log.cleaner.backoff.ms=200
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
                 offsets.retention.minutes=2000000000

@@ -7,10 +7,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** A source whose broker loses records or goes back to a snapshot. */
@@ -63,6 +68,40 @@ class LostLogTest extends KafkaFixture {
 
         deploy("unverified", "read");
         awaitEvents(0, LongStream.rangeClosed(1, 3));
+    }
+
+    @Test
+    void aCompactedTopicGoesOnByItself() throws Exception {
+        broker.admin()
+                .createTopics(List.of(new NewTopic(topic, 1, (short) 1)
+                        .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"))))
+                .all()
+                .get();
+        for (int number = 1; number <= 10; number++) sendKeyed("old", number);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 10));
+        stopReading();
+        client.session().sync();
+        sendKeyed("old", 11);
+        Thread.sleep(10); // The next record begins a segment, so that the earlier ones can be compacted.
+        sendKeyed("new", 12);
+        soon().until(() -> firstOffset() == 10);
+
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 12));
+    }
+
+    private void sendKeyed(String key, long number) throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, key, event(0, number).value())).get();
+    }
+
+    private long firstOffset() throws Exception {
+        var partition = new TopicPartition(topic, 0);
+        return broker.admin()
+                .listOffsets(Map.of(partition, OffsetSpec.forTimestamp(0)))
+                .partitionResult(partition)
+                .get()
+                .offset();
     }
 
     private void crashBroker(long keptBytes) throws Exception {
