@@ -11,5 +11,6 @@ Found by a model testing the Kafka source, before the rule was released.
 **Cause.** The read task removed every date that lay after its timestamp, with no tolerance, before it looked for jumps. If none was left, it counted the timestamps at once.
 
 **Fix.** [The rule](../kafka-timestamps-and-lateness.md) allows the lateness as skew, shows all dates to the search for jumps, and counts timestamps only for a partition that keeps giving future dates.
+The second way had an older cause too: if the right dates were also just ahead of the nodes' clocks, they were ignored beside the slow one. A Kafka date within the lateness of the present now counts as the present.
 
-**Tests.** `PartitionJumpsTest.rightDatesAfterTheirTimestampsOutweighAWrongOne` and `datesAfterTheirTimestampsMoveNothingBetweenRightOnes`.
+**Tests.** `PartitionJumpsTest.rightDatesAfterTheirTimestampsOutweighAWrongOne`, `datesJustAheadOfThePresentOutweighASlowClock` and `datesAfterTheirTimestampsMoveNothingBetweenRightOnes`.

@@ -518,6 +518,15 @@ class PartitionJumpsTest {
     }
 
     @Test
+    void datesJustAheadOfThePresentOutweighASlowClock() {
+        for (int second = 0; second < 30; second++) {
+            long now = Rig.time(rig.opened), fast = now + 2000;
+            readStamped(now, fast, fast, now - 24 * HOUR, fast).commit();
+        }
+        assertThat(watermarkAfter(0)).isGreaterThan(Rig.time(rig.opened) - 5000 - LATENESS);
+    }
+
+    @Test
     void aPartitionWithOnlySuchDatesHoldsNoOtherBack() {
         for (int second = 0; second < 20; second++) {
             readStamped(NOON, NOON + 6 * HOUR);

@@ -209,6 +209,9 @@ public final class StreamProgress {
             long[] leaps = takeLastLeap(latenessMillis, 0);
             dropLeaps(latenessMillis);
             reportNewest(first, offer);
+            // Or a slow clock's would be the only times that count, if the other senders' clocks are a little fast.
+            long now = lastTimeMillis.getAsLong();
+            if (newestUpTo(now + latenessMillis) > now) offer.accept(now);
             for (long leap : leaps) progress.accept(TimeReport.LEAP.of(leap));
             first = offer;
         }
