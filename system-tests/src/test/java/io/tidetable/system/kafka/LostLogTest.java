@@ -74,25 +74,27 @@ class LostLogTest extends KafkaFixture {
     void aCompactedTopicGoesOnByItself() throws Exception {
         broker.admin()
                 .createTopics(List.of(new NewTopic(topic, 1, (short) 1)
-                        .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"))))
+                        .configs(Map.of(
+                                "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"))))
                 .all()
                 .get();
-        for (int number = 1; number <= 10; number++) sendKeyed("old", number);
+        for (int number = 1; number <= 10; number++) sendKeyed("key" + number, number);
         deploy();
         awaitEvents(0, LongStream.rangeClosed(1, 10));
         stopReading();
         client.session().sync();
-        sendKeyed("old", 11);
+        for (int number = 1; number <= 10; number++) sendKeyed("key" + number, 10 + number);
         Thread.sleep(10); // The next record begins a segment, so that the earlier ones can be compacted.
-        sendKeyed("new", 12);
+        sendKeyed("new", 21);
         soon().until(() -> firstOffset() == 10);
 
         deploy();
-        awaitEvents(0, LongStream.rangeClosed(1, 12));
+        awaitEvents(0, LongStream.rangeClosed(1, 21));
     }
 
     private void sendKeyed(String key, long number) throws Exception {
-        producer.send(new ProducerRecord<>(topic, 0, key, event(0, number).value())).get();
+        producer.send(new ProducerRecord<>(topic, 0, key, event(0, number).value()))
+                .get();
     }
 
     private long firstOffset() throws Exception {
