@@ -125,7 +125,7 @@ class LayeringTest {
                 .filter(type -> type.isTopLevelClass() && !type.getPackageName().equals("io.tidetable.wire.kind"))
                 .map(type -> Path.of(
                         "..",
-                        type.getName().split("\\.")[2],
+                        type.getName().split("\\.", -1)[2],
                         "src/main/java",
                         type.getName().replace('.', '/') + ".java"))
                 .filter(Files::exists)
