@@ -13,6 +13,8 @@
 
 **A copy that cannot catch up.** If no job gives the table, the feed opens the gate with the old copy, as a running follower would go on with it. An upstream that is down or being restored is awaited, since it will have newer rows.
 
+**A follower without room** [could not catch up, and held back the timers that would have made room](bugs/feeds-full-follower-stays-shut-after-resume.md). Its timers now go on while every copy is whole.
+
 **Outages and hangs** end without a decision. There the feed of an output waits by itself (`CopiesFirst`): while it is behind, it sends no record before the copies of the same upstream have that record's epoch. It costs nothing while the feed keeps up.
 Producers and timers do not wait then. They find a whole but older upstream epoch, and reads are stale, as whenever a feed is behind.
 

@@ -14,7 +14,7 @@ Found by a model testing the operator's tools, after the fix for [a new feed](op
 
 ## Four more gaps of the same kind
 
-A model found these by reading the code. The first and the third were then shown on real nodes of 0.8.0, and are gone with the fix. The other two need a narrow timing, and were not shown.
+A model found these by reading the code. The first and the third were then shown on real nodes of 0.8.0, and have cases in `FeedStartTest` and `FeedsTest`. The other two need a narrow timing, and were not shown.
 
 | gap | fix |
 | --- | --- |
@@ -22,3 +22,13 @@ A model found these by reading the code. The first and the third were then shown
 | A feed that was added and removed between two looks was never found. | The decision that ends an unknown feed of a watched output makes the erasure await that job and its followers (`Decision.EndFeeds`). |
 | A copy was skipped if its upstream had been removed meanwhile. | Copies are found before the missing tables are left out. |
 | The watch outlived the erasure by up to a minute, so a later follower could lose a row that was made anew. | The call that would report the end first records the end of the watch. |
+
+## A job that begins to copy
+
+Found by a model testing these fixes. An erasure waited for a record in event time, and a new job began to copy the table. The record made the row again, the copy got it, and the erasure deleted it again. It then ended as done, with the key in the new job's files.
+The watch had left copies out, because a new copy reads no old records. But it does read the new ones that waiting records make. Now every new feed of a watched output counts. `FeedStartTest.anErasureWaitsForAJobThatBeginsToCopy` tests that.
+
+## Clients of 0.8.0
+
+A client works out an erasure's progress from its parts. One of 0.8.0 cannot read the further tables, and does not look for the further parts of an erasure that began in `main` alone. So it reported such an erasure as done.
+Its requests now lack a flag, and the controller refuses them for just those erasures, with the advice to use a newer client (`PurgeTest`). Showing it a part that never ends was rejected: its caller would wait for ever, and be told of a job that is down.

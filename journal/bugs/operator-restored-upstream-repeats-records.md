@@ -26,6 +26,11 @@ A producer may send its lost events again at any time, also after the follower h
 
 **Test.** `FeedsTest.noRestoreOfAnUpstreamRepeatsARecord`, and `bugs/replaced/operator-restored-upstream-repeats-records`.
 
+## The follower restored last
+
+The same repeats came if the upstream was restored first, and the follower afterwards from a newer backup. `UpstreamsBehind` refuses that: the follower's saved position must lie in the running upstream, or that upstream must have been loaded from the same backup.
+A restored job does not remember the epoch of its backup, so a follower's older backup is refused too. That one would miss records instead of repeating them, and the same flag lets it through.
+
 ## Timers
 
 A model testing the fixes of feeds saw the same with a timer that had fired after the backup. The restored row still has the timer, so it fires again, and the follower counts both firings. Expiries should do the same, but were not run. The warning in `status` names both.

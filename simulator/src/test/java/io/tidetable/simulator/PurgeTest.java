@@ -22,6 +22,11 @@ import io.tidetable.wire.erasure.KeyHolder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JointErasure;
+import io.tidetable.wire.jobs.JointErasure.Kept;
+import io.tidetable.wire.jobs.JointErasure.Part;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -138,6 +143,36 @@ class PurgeTest extends SettlingScript {
                     .isInstanceOfSatisfying(
                             Reply.Refused.class,
                             refused -> assertThat(refused.reason()).isEqualTo(Refusal.INVALID));
+    }
+
+    @Test
+    void aClientThatCannotSeeAFurtherTableOrJobIsNotToldThatTheErasureIsDone() {
+        long epoch = state.wholeEpoch();
+        answer(leader(), new AdminRequest.Purge(0, epoch));
+        var joint = new JointErasure(epoch, List.of(new Part(JobDirectory.MAIN_NUMBER, epoch)), 1, List.of());
+        var ofTables = new Request.GetJointErasure(0, epoch, false);
+        var ofJobs = new Request.GetPurge(0, epoch, false);
+        record(joint);
+        assertThat(answer(leader(), ofTables)).isInstanceOf(Reply.ErasureParts.class);
+        assertThat(answer(leader(), ofJobs)).isInstanceOf(Reply.PurgeProgress.class);
+
+        record(joint.withKept(List.of(Kept.undecided("accounts"))));
+        assertThat(List.of(answer(leader(), ofTables), answer(leader(), ofJobs)))
+                .allMatch(Reply.Refused.class::isInstance);
+        assertThat(answer(leader(), new Request.GetJointErasure(0, epoch, true))).isInstanceOf(Reply.ErasureParts.class);
+
+        record(joint.withKept(List.of(Kept.spared("accounts"))).withParts(List.of(new Part(7, 1))));
+        assertThat(answer(leader(), ofTables)).isInstanceOf(Reply.ErasureParts.class);
+        assertThat(answer(leader(), ofJobs)).isInstanceOf(Reply.Refused.class);
+        assertThat(progress(epoch).needsKeys()).isFalse();
+
+        record(joint.withKept(List.of(new Kept("receipts", JointErasure.FIRST_NUMBER))));
+        assertThat(answer(leader(), ofTables)).isInstanceOf(Reply.Refused.class);
+    }
+
+    private void record(JointErasure joint) {
+        assertThat(answer(leader(), new AdminRequest.RecordJointErasure(0, joint, List.of())))
+                .isInstanceOf(Reply.Done.class);
     }
 
     private Reply.PurgeProgress progress(long epoch) {

@@ -441,9 +441,17 @@ public sealed interface Request {
     @Tag(0x12c8)
     record GetStatus(long id) implements ForController {}
 
-    /** Answered by {@link Reply.PurgeProgress}, for the {@link AdminRequest.Purge} of that epoch. It needs the admin right. */
+    /**
+     * Answered by {@link Reply.PurgeProgress}, for the {@link AdminRequest.Purge} of that epoch. It needs the admin right.
+     *
+     * @param onlyHere whether the caller knows that the erasure of that number may have gone on into other jobs
+     */
     @Tag(0x3b15)
-    record GetPurge(long id, long epoch) implements ForController {}
+    record GetPurge(long id, long epoch, @Since(Format.V8) boolean onlyHere) implements ForController {
+        public GetPurge(long id, long epoch) {
+            this(id, epoch, true);
+        }
+    }
 
     /** Asks a partition's owner, who answers with {@link Reply.ErasedIds} once it knows that epoch. It needs the admin right. */
     @Tag(0x3b17)
@@ -481,9 +489,13 @@ public sealed interface Request {
         }
     }
 
-    /** Answered by {@link Reply.ErasureParts}. It needs the admin right. */
+    /**
+     * Answered by {@link Reply.ErasureParts}. It needs the admin right.
+     *
+     * @param readsKept whether the caller can read the tables that the erasure has found since it began
+     */
     @Tag(0x6a15)
-    record GetJointErasure(long id, long number) implements ForController {}
+    record GetJointErasure(long id, long number, @Since(Format.V8) boolean readsKept) implements ForController {}
 
     /** Requests that the process which is asked answers by itself, without the protocol. */
     sealed interface ForProcess extends Request {}

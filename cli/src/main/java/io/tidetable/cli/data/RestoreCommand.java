@@ -14,6 +14,7 @@ import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.backup.PartData;
 import io.tidetable.tools.backup.RestoreTarget;
 import io.tidetable.tools.backup.UnfedRecords;
+import io.tidetable.tools.backup.UpstreamsBehind;
 import io.tidetable.tools.backup.upgrade.ReleasedData;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
@@ -68,7 +69,7 @@ public final class RestoreCommand extends DataCommand {
     @Option(
             names = "--accept-repeats",
             paramLabel = "FOLLOWER",
-            description = "Restore although this job has had records from after the backup, and may get them again.")
+            description = "Restore although this job may get some records of its upstream a second time.")
     private List<String> repeatsAccepted = new ArrayList<>();
 
     @Mixin
@@ -84,7 +85,7 @@ public final class RestoreCommand extends DataCommand {
         // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from
         // finishing.
         if (left.isEmpty() && dueFeeds(client, backups).isEmpty()) left = backups;
-        restore(client, left, backups);
+        restore(client, left, backups, all);
         UnfedRecords.restoreAll(dueFeeds(client, backups));
         Map<String, BackupManifest> others = new TreeMap<>();
         backups.stream().skip(1).forEach(backup -> others.put(backup.name(), backup.manifest()));
@@ -101,8 +102,11 @@ public final class RestoreCommand extends DataCommand {
         return onlyJobs.isEmpty() ? all : chosen;
     }
 
-    /** @param together those, and the jobs that an earlier run has finished */
-    private void restore(Tidetable cluster, List<JobBackup> backups, List<JobBackup> together) throws IOException {
+    /**
+     * @param together those, and the jobs that an earlier run has finished
+     * @param all the backup's jobs
+     */
+    private void restore(Tidetable cluster, List<JobBackup> backups, List<JobBackup> together, List<JobBackup> all) throws IOException {
         List<BackupData> data = new ArrayList<>();
         try {
             for (JobBackup backup : backups) {
@@ -120,9 +124,11 @@ public final class RestoreCommand extends DataCommand {
             for (JobBackup backup : backups)
                 if (exists(cluster, backup))
                     states.put(backup.name(), new RestoreTarget(cluster.job(backup.name()), backup.manifest()).state());
-            for (JobBackup backup : backups)
-                if (states.getOrDefault(backup.name(), RestoreTarget.State.EMPTY) == RestoreTarget.State.EMPTY)
-                    new FollowersAhead(cluster, backup).refuseUnless(together, repeatsAccepted);
+            for (JobBackup backup : backups) {
+                if (states.getOrDefault(backup.name(), RestoreTarget.State.EMPTY) != RestoreTarget.State.EMPTY) continue;
+                new FollowersAhead(cluster, backup).refuseUnless(together, repeatsAccepted);
+                new UpstreamsBehind(cluster, backup).refuseUnless(all, together, repeatsAccepted);
+            }
             for (JobBackup backup : backups)
                 if (!exists(cluster, backup))
                     cluster.jobs()

@@ -118,9 +118,10 @@ record Chain(Teams teams, Tidetable client, Path jar, String main) implements Au
                         .json());
     }
 
+    /** No input comes a second time here, so the follower of the output can get no repeats. */
     void restore(Object... arguments) {
         Object[] command =
-                Stream.concat(Stream.of("restore"), Stream.of(arguments)).toArray();
+                Stream.concat(Stream.of("restore", "--accept-repeats", name("middle")), Stream.of(arguments)).toArray();
         Run first = teams.run(command);
         if (first.exitCode() == 0) return;
         assertThat(first.err()).contains("cannot take the records that were on their way");

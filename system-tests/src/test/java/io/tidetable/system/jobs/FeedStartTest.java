@@ -31,10 +31,10 @@ class FeedStartTest {
         Path jar = LedgerJob.writeJar(BriefOutputJob.class, folder.resolve("brief.jar"));
         try (Teams teams = Teams.start(folder.resolve("cluster"), options -> options)) {
             teams.run("job", "deploy", jar).json();
-            teams.run("job", "deploy", jar, "--name", "down", "--partitions", 8, "--param", "follows=nothing")
-                    .json();
+            anErasureGoesOnInTheFirstNamedJob(teams, jar);
             teams.run("job", "deploy", jar, "--name", "last", "--partitions", 8, "--param", "counts=nothing")
                     .json();
+            anErasureWaitsForAJobThatBeginsToCopy(teams);
             anErasureAsksAboutATableThatGetsItsKeyLater(teams);
             anErasureRunsAgainInAJobThatBeginsToFollow(teams);
             anErasureWaitsForACopyThatHasMissedItsDelete(teams);
@@ -70,6 +70,35 @@ class FeedStartTest {
         }
     }
 
+    private static void anErasureGoesOnInTheFirstNamedJob(Teams teams, Path jar) throws IOException {
+        try (Tidetable client = teams.connect()) {
+            mark(client, "video");
+            long erasure = client.erase(List.of(RowKey.of("marks", "video"))).number();
+
+            teams.run("job", "deploy", jar, "--name", "down", "--partitions", 8, "--param", "follows=nothing")
+                    .json();
+
+            await().atMost(Teams.PATIENCE)
+                    .untilAsserted(() -> assertThat(client.erasure(erasure).waitsFor())
+                            .anyMatch(cause -> cause.contains("relayed") && cause.endsWith("(job down)")));
+        }
+    }
+
+    /** The table's records that still wait, or its kept changes, may bring the key into that job's files. */
+    private static void anErasureWaitsForAJobThatBeginsToCopy(Teams teams) throws IOException {
+        try (Tidetable client = teams.connect()) {
+            long erasure = client.erase(List.of(RowKey.of("marks", "video"))).number();
+            assertThat(client.erasure(erasure).waitsFor()).noneMatch(cause -> cause.endsWith("(job last)"));
+
+            teams.run("job", "deploy", "--name", "last", "--param", "counts=copies")
+                    .json();
+
+            await().atMost(Teams.PATIENCE)
+                    .untilAsserted(() -> assertThat(client.erasure(erasure).waitsFor())
+                            .anyMatch(cause -> cause.contains("from job main") && cause.endsWith("(job last)")));
+        }
+    }
+
     private static void anErasureAsksAboutATableThatGetsItsKeyLater(Teams teams) throws IOException {
         try (Tidetable client = teams.connect()) {
             mark(client, "person");
@@ -77,7 +106,7 @@ class FeedStartTest {
             long ofPerson = client.erase(List.of(RowKey.of("marks", "person"))).number();
             long ofVideo = client.erase(List.of(RowKey.of("marks", "video"))).number();
 
-            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed")
+            teams.run("job", "deploy", "--name", "last", "--param", "counts=copies,relayed")
                     .json();
 
             for (long erasure : List.of(ofPerson, ofVideo))
@@ -104,7 +133,7 @@ class FeedStartTest {
                     .until(() -> Teams.sums(client, "last").keySet().containsAll(List.of("erased", "kept")));
             client.erase(List.of(RowKey.of("last", "erased")));
 
-            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed,marked")
+            teams.run("job", "deploy", "--name", "last", "--param", "counts=copies,relayed,marked")
                     .json();
 
             await().atMost(Teams.PATIENCE)

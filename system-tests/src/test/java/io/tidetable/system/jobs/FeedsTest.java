@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.Update;
@@ -104,7 +105,34 @@ class FeedsTest {
             Teams.add(client.job("lead"), "bob", 1);
             awaitSum("next_heard", "bob", 1);
             assertThat(Teams.sums(client, "next_heard")).containsEntry("ann", 2L);
+
+            noFollowerIsRestoredAheadOfItsUpstream(backups);
+            erasesACopyWhoseUpstreamIsRemovedMeanwhile();
         }
+    }
+
+    private void noFollowerIsRestoredAheadOfItsUpstream(Path older) {
+        Path newer = folder.resolve("newer");
+        teams.run("backup", newer).json();
+        teams.run("job", "remove", "next").json();
+        removeLead();
+        teams.run("restore", older, "--job", "lead").json();
+
+        assertThat(teams.run("restore", newer, "--job", "next").err()).contains("--accept-repeats next");
+        assertThat(teams.listed("next").isMissingNode()).isTrue();
+        teams.run("restore", older, "--job", "next").json();
+    }
+
+    /** The follower is paused, and its copy lacks the table's last change. */
+    private void erasesACopyWhoseUpstreamIsRemovedMeanwhile() {
+        Futures.await(client.refresh());
+        client.erase(List.of(RowKey.of("lead", "ann")));
+        assertThat(Teams.sums(client, "next_copy")).containsKey("ann");
+
+        removeLead();
+        teams.run("job", "resume", "next").json();
+
+        await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "next_copy").isEmpty());
     }
 
     /** The job "early" was deployed before its upstream, so the restore lets it go first. Its copy's feed cannot start yet. */

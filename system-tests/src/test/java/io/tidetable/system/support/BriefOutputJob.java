@@ -9,13 +9,14 @@ import java.util.List;
  * Sends each event to the output {@code brief}, which keeps it for seconds, and to {@code lasting}. With the parameter
  * {@code follows} it is a follower instead, which counts the records of the outputs that are named there. It also copies
  * {@code notes}, whose changes are kept for seconds, and passes the changes of {@code marks} on from {@code marked}
- * to {@code relayed}. With {@code counts} it is a third job, which counts the records of those two.
+ * to {@code relayed}. With {@code counts} it is a third job, which counts the records of those two, or copies {@code marks}.
  */
 public final class BriefOutputJob implements Job {
     @Override
     public void define(JobBuilder job) {
         String follows = job.parameter("follows", "");
         String counts = job.parameter("counts", "");
+        if (counts.contains("copies")) job.copyOf("marks", "their_marks").integer("sum");
         if (!counts.isEmpty()) count(job, "last", List.of("relayed", "marked"), counts);
         else if (follows.isEmpty()) give(job);
         else follow(job, follows);
@@ -32,7 +33,7 @@ public final class BriefOutputJob implements Job {
         var notes = job.table("notes");
         notes.publish(Duration.ofSeconds(5), notes.integer("sum"));
         var marks = job.table("marks");
-        marks.integer("sum");
+        marks.publish(Duration.ofHours(1), marks.integer("sum"));
         var mark = marks.changes().key();
         var marked = job.output("marked", Duration.ofHours(1));
         marks.changes().sendTo(marked, (change, record) -> record.set(marked.key(), change, mark));

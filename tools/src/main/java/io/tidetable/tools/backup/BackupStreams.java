@@ -108,6 +108,15 @@ public final class BackupStreams {
         return checksums;
     }
 
+    /** Where that feed stood in the backup; empty if it had not started. */
+    static Optional<FeedPosition> positionOf(Feed feed, BackupStore dir, BackupManifest manifest) throws IOException {
+        return readChecksums(dir, manifest).values().stream()
+                .filter(entry -> entry.offset().source().equals(feed.source())
+                        && entry.offset().stream().equals(Feed.STREAM))
+                .findFirst()
+                .flatMap(entry -> FeedPosition.of(entry.streamState().bytes()));
+    }
+
     /** @param saved the backup's catalog, by whose numbers the streams' states name sources */
     public static void restore(
             Tidetable client,

@@ -92,11 +92,7 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
 
     /** Whether the restored feed still stands where that backup left it, and its upstream is no longer the one that was backed up. */
     public boolean areDue(BackupManifest backup) throws IOException {
-        Optional<FeedPosition> saved = BackupStreams.readChecksums(folder, backup).values().stream()
-                .filter(entry -> entry.offset().source().equals(feed.source())
-                        && entry.offset().stream().equals(Feed.STREAM))
-                .findFirst()
-                .flatMap(entry -> FeedPosition.of(entry.streamState().bytes()));
+        Optional<FeedPosition> saved = BackupStreams.positionOf(feed, folder, backup);
         return areSaved()
                 && saved.isPresent()
                 && positionInOldUpstream()

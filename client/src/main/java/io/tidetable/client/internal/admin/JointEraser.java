@@ -305,7 +305,7 @@ public final class JointEraser {
 
     private Reply.ErasureParts fetch(long number) {
         Reply.ErasureParts joint =
-                eraser(jobs.main()).ask(Reply.ErasureParts.class, id -> new Request.GetJointErasure(id, number));
+                eraser(jobs.main()).ask(Reply.ErasureParts.class, id -> new Request.GetJointErasure(id, number, true));
         Futures.await(jobs.main().refresh());
         return joint;
     }

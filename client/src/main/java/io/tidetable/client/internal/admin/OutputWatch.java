@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * A new feed starts at its output's oldest record, which may make an erased row again. So an erasure watches the outputs that hold
- * its keys, and runs again in each job that begins to follow one, and in that job's followers. A new copy takes no old records.
+ * its keys, and runs again in each job that begins to follow one, and in that job's followers. A new copy counts too: it takes no
+ * old records, but those that wait in the upstream may yet make the row again, and the copy's history would keep its key.
  */
 record OutputWatch(
         JobClients jobs,
@@ -101,7 +102,6 @@ record OutputWatch(
             Tidetable follower = clients.apply(job);
             Futures.await(follower.refresh());
             return follower.map().catalog().feeds().followed().stream()
-                    .filter(not(Feed::fillsCopy))
                     .map(Feed::output)
                     .filter(job.names().follows()::contains)
                     .toList();

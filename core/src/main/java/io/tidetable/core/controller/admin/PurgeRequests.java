@@ -9,6 +9,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.view.Problem;
 import java.util.HashMap;
@@ -110,7 +111,9 @@ final class PurgeRequests {
     Reply parts(Request.GetJointErasure get) {
         return state.namedJobs()
                 .erasure(get.number())
-                .<Reply>map(erasure -> new Reply.ErasureParts(get.id(), erasure, needsKeys(erasure)))
+                .<Reply>map(erasure -> !get.readsKept() && hasFurtherTables(erasure)
+                        ? beyondTheCaller(get.id(), erasure)
+                        : new Reply.ErasureParts(get.id(), erasure, needsKeys(erasure)))
                 .orElseGet(() ->
                         new Reply.Refused(get.id(), Refusal.INVALID, "there has been no erasure " + get.number()));
     }
@@ -118,9 +121,37 @@ final class PurgeRequests {
     Reply progress(Request.GetPurge get) {
         if (get.epoch() > state.purges().wanted())
             return new Reply.Refused(get.id(), Refusal.INVALID, "there has been no erasure " + get.epoch());
+        Optional<JointErasure> wider = state.namedJobs()
+                .erasure(get.epoch())
+                .filter(joint -> !get.onlyHere() && (hasFurtherTables(joint) || hasFurtherJobs(joint)));
+        if (wider.isPresent()) return beyondTheCaller(get.id(), wider.get());
         ErasureState erasure =
                 state.purges().erasure(get.epoch()).orElse(new ErasureState(get.epoch(), 0, get.epoch(), List.of()));
         return state.purgeProgress(get.id(), erasure, needsKeys(erasure));
+    }
+
+    private boolean hasFurtherTables(JointErasure joint) {
+        return joint.undecidedTables().stream().anyMatch(this::exists)
+                || joint.kept().stream().anyMatch(table -> table.erasure() > 0);
+    }
+
+    /** A job that has just begun to follow a watched output has no part yet. */
+    private boolean hasFurtherJobs(JointErasure joint) {
+        return joint.parts().stream().anyMatch(part -> part.job() > JobDirectory.MAIN_NUMBER)
+                || state.namedJobs().directory().jobs().stream()
+                        .flatMap(job -> job.names().follows().stream())
+                        .map(JointErasure.Part::watched)
+                        .anyMatch(joint.parts()::contains);
+    }
+
+    /** The caller would take the parts that it can see for the whole erasure, and report it done too early. */
+    private static Reply beyondTheCaller(long id, JointErasure joint) {
+        return new Reply.Refused(
+                id,
+                Refusal.INVALID,
+                ("erasure %d has gone on into further tables or jobs, which this client cannot see. Upgrade the client, or run"
+                                + " erase --resume %<d with the command of the nodes' release")
+                        .formatted(joint.number()));
     }
 
     /** For the status: the erasures that will not end until somebody acts. */
