@@ -4,13 +4,12 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible loss or wrong answers, only read
 
-- A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - `erase` does not search other rows' fields, and says so.
 
 ## Possible stops, only read
 
-- A follower that fills up while its gate is closed holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
+- A follower that fills up in the middle of a load, or of a large upstream epoch, holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
 - Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.

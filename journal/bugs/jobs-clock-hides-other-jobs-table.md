@@ -10,6 +10,7 @@ Found by a model testing named jobs.
 
 **Cost.** None.
 
-**Still open.** A clash that 0.7.0 has let in stays, also through a restore. Requests for that table must name the job.
+**A clash that 0.7.0 has let in** stays, also through a restore. A model made one on 0.7.0 and upgraded the cluster. Both releases gave the same answer without a job's name: `get` read the table of `main` and found no row. After the upgrade, `update` was refused for its unknown field, and `erase` reported that the key stayed in the other table. With `--job`, `get` and `erase` reached the named job's table.
+A program that reads the watermark of `main` sends the same request as one that means the other table, so no node can tell them apart. The first follows the manual and has always worked, and the second never has. So the name keeps its meaning, which [the manual](../../docs/jobs.md) states.
 
 **Test.** `ChangingAJobTest.noTableMayShareItsNameWithAWatermarkOfMain`.

@@ -19,14 +19,13 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.erasure.KeyHolder;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.jobs.JointErasure.Kept;
 import io.tidetable.wire.jobs.JointErasure.Part;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -159,7 +158,8 @@ class PurgeTest extends SettlingScript {
         record(joint.withKept(List.of(Kept.undecided("accounts"))));
         assertThat(List.of(answer(leader(), ofTables), answer(leader(), ofJobs)))
                 .allMatch(Reply.Refused.class::isInstance);
-        assertThat(answer(leader(), new Request.GetJointErasure(0, epoch, true))).isInstanceOf(Reply.ErasureParts.class);
+        assertThat(answer(leader(), new Request.GetJointErasure(0, epoch, true)))
+                .isInstanceOf(Reply.ErasureParts.class);
 
         record(joint.withKept(List.of(Kept.spared("accounts"))).withParts(List.of(new Part(7, 1))));
         assertThat(answer(leader(), ofTables)).isInstanceOf(Reply.ErasureParts.class);

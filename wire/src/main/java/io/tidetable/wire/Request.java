@@ -495,7 +495,8 @@ public sealed interface Request {
      * @param readsKept whether the caller can read the tables that the erasure has found since it began
      */
     @Tag(0x6a15)
-    record GetJointErasure(long id, long number, @Since(Format.V8) boolean readsKept) implements ForController {}
+    record GetJointErasure(
+            long id, long number, @Since(Format.V8) boolean readsKept) implements ForController {}
 
     /** Requests that the process which is asked answers by itself, without the protocol. */
     sealed interface ForProcess extends Request {}

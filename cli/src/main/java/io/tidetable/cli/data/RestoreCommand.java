@@ -106,7 +106,8 @@ public final class RestoreCommand extends DataCommand {
      * @param together those, and the jobs that an earlier run has finished
      * @param all the backup's jobs
      */
-    private void restore(Tidetable cluster, List<JobBackup> backups, List<JobBackup> together, List<JobBackup> all) throws IOException {
+    private void restore(Tidetable cluster, List<JobBackup> backups, List<JobBackup> together, List<JobBackup> all)
+            throws IOException {
         List<BackupData> data = new ArrayList<>();
         try {
             for (JobBackup backup : backups) {
@@ -125,7 +126,8 @@ public final class RestoreCommand extends DataCommand {
                 if (exists(cluster, backup))
                     states.put(backup.name(), new RestoreTarget(cluster.job(backup.name()), backup.manifest()).state());
             for (JobBackup backup : backups) {
-                if (states.getOrDefault(backup.name(), RestoreTarget.State.EMPTY) != RestoreTarget.State.EMPTY) continue;
+                if (states.getOrDefault(backup.name(), RestoreTarget.State.EMPTY) != RestoreTarget.State.EMPTY)
+                    continue;
                 new FollowersAhead(cluster, backup).refuseUnless(together, repeatsAccepted);
                 new UpstreamsBehind(cluster, backup).refuseUnless(all, together, repeatsAccepted);
             }

@@ -120,8 +120,8 @@ record Chain(Teams teams, Tidetable client, Path jar, String main) implements Au
 
     /** No input comes a second time here, so the follower of the output can get no repeats. */
     void restore(Object... arguments) {
-        Object[] command =
-                Stream.concat(Stream.of("restore", "--accept-repeats", name("middle")), Stream.of(arguments)).toArray();
+        Object[] command = Stream.concat(Stream.of("restore", "--accept-repeats", name("middle")), Stream.of(arguments))
+                .toArray();
         Run first = teams.run(command);
         if (first.exitCode() == 0) return;
         assertThat(first.err()).contains("cannot take the records that were on their way");

@@ -132,7 +132,8 @@ class FeedsTest {
         removeLead();
         teams.run("job", "resume", "next").json();
 
-        await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "next_copy").isEmpty());
+        await().atMost(Teams.PATIENCE)
+                .until(() -> Teams.sums(client, "next_copy").isEmpty());
     }
 
     /** The job "early" was deployed before its upstream, so the restore lets it go first. Its copy's feed cannot start yet. */

@@ -28,8 +28,8 @@ public record UpstreamsBehind(Tidetable cluster, JobBackup follower) {
         List<String> behind = new ArrayList<>();
         for (Feed feed : follower.catalog().feeds().followed()) {
             if (feed.fillsCopy() || giverAmong(restored, feed).isPresent()) continue;
-            Optional<FeedPosition> saved =
-                    BackupStreams.positionOf(feed, follower.folder(), follower.manifest()).filter(at -> !at.unstarted());
+            Optional<FeedPosition> saved = BackupStreams.positionOf(feed, follower.folder(), follower.manifest())
+                    .filter(at -> !at.unstarted());
             if (saved.isEmpty()) continue;
             Optional<JobBackup> savedUpstream = giverAmong(all, feed);
             runningGiver(feed)
@@ -39,10 +39,11 @@ public record UpstreamsBehind(Tidetable cluster, JobBackup follower) {
                     .ifPresent(job -> behind.add(job.jobId().name()));
         }
         if (behind.isEmpty()) return;
-        throw new IOException(("the jobs %s have been restored from another backup, or made anew, so they may make records again that '%s'"
-                        + " has had in this backup. Nothing has changed. Restore it from the same backup as those jobs. To accept the"
-                        + " repeats instead, add --accept-repeats %<s")
-                .formatted(behind.stream().distinct().toList(), follower.name()));
+        throw new IOException(
+                ("the jobs %s have been restored from another backup, or made anew, so they may make records again that '%s'"
+                                + " has had in this backup. Nothing has changed. Restore it from the same backup as those jobs. To accept the"
+                                + " repeats instead, add --accept-repeats %<s")
+                        .formatted(behind.stream().distinct().toList(), follower.name()));
     }
 
     private static Optional<JobBackup> giverAmong(List<JobBackup> backups, Feed feed) throws IOException {
