@@ -32,3 +32,8 @@ The watch had left copies out, because a new copy reads no old records. But it d
 
 A client works out an erasure's progress from its parts. One of 0.8.0 cannot read the further tables, and does not look for the further parts of an erasure that began in `main` alone. So it reported such an erasure as done.
 Its requests now lack a flag, and the controller refuses them for just those erasures, with the advice to use a newer client (`PurgeTest`). Showing it a part that never ends was rejected: its caller would wait for ever, and be told of a job that is down.
+
+## A new job in event time
+
+Found by a model testing these fixes. The new job's part looked at its tables while the record still waited in event time, and so found no row. The record was folded later, and nobody was asked about its row.
+A job whose later part finds waiting records now stays awaited, and gets one more part once they are folded (`Part.folding`). Only one, since new input with the key could go on for ever. `bugs/replaced/erasure-leaves-row-of-new-job-in-event-time` tests that.

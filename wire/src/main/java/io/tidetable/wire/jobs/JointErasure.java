@@ -48,6 +48,11 @@ public record JointErasure(
             return new Part(numberOf(output), job);
         }
 
+        /** That job is awaited once more, since its part has found waiting records, which may yet make rows in any table. */
+        public static Part folding(long job) {
+            return followed(":folding", job);
+        }
+
         /** Stands for one decision that has made the erasure await jobs, so that no caller who lacks that news can undo it. */
         private static Part reopened(long stateVersion) {
             return followed("", stateVersion);

@@ -76,8 +76,12 @@ public final class Eraser {
     }
 
     private boolean hasFolded(KeyHolder.UpstreamErasure erasure, Tidetable upstream) {
-        return new Eraser(upstream, dispatchers)
-                .left(erasure.number()).holders().stream().noneMatch(KeyHolder.WaitingRecords.class::isInstance);
+        return new Eraser(upstream, dispatchers).hasFolded(erasure.number());
+    }
+
+    /** Whether no record that names a key of that erasure waits in event time any more. */
+    boolean hasFolded(long number) {
+        return left(number).holders().stream().noneMatch(KeyHolder.WaitingRecords.class::isInstance);
     }
 
     /** @param isHeard whether anybody is told of the letters that are kept. If not, the erasure waits for those. */

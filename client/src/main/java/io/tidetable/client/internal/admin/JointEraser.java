@@ -221,16 +221,27 @@ public final class JointEraser {
         List<Kept> kept = new ArrayList<>();
         for (ListedJob job : upstreamFirst()) {
             if (named.isEmpty() || !parts.contains(Part.awaited(job.number()))) continue;
+            boolean isLastLook = parts.contains(Part.folding(job.number()));
+            if (isLastLook && !hasFolded(job, parts)) continue;
             boolean wasHeard = job.partsAmong(parts).size() > 1;
             Optional<Erasure> part = awaitUpstreams(job, rows.in(job.name()), parts)
                     .flatMap(upstreams -> begin(job, rows.in(job.name()), upstreams, wasHeard, parts));
             if (part.isEmpty()) continue;
-            parts.remove(Part.awaited(job.number()));
+            if (isLastLook || hasFolded(job, parts)) parts.remove(Part.awaited(job.number()));
+            else parts.add(Part.folding(job.number()));
             for (String table : part.get().keptIn())
                 if (!Catalog.isBuiltIn(table) && !rows.tables().contains(table)) kept.add(Kept.undecided(table));
         }
         if (givesRows || !parts.equals(joint.parts()))
             record(joint.withParts(parts).withKept(kept), named);
+    }
+
+    /** False too if the job does not serve. */
+    private boolean hasFolded(ListedJob job, List<Part> parts) {
+        return job.partsAmong(parts).stream()
+                .filter(not(Part::isAwaited))
+                .allMatch(part -> outages.attempt(job.name(), () -> eraser(job).hasFolded(part.erasure()))
+                        .orElse(false));
     }
 
     /** Adds the job's new part to those. Empty if the job does not serve. */
