@@ -7,6 +7,7 @@ import io.tidetable.cli.admin.JobCommand;
 import io.tidetable.cli.admin.RetireCommand;
 import io.tidetable.cli.admin.RewindCommand;
 import io.tidetable.cli.admin.StatusCommand;
+import io.tidetable.cli.admin.UpgradeCommand;
 import io.tidetable.cli.bench.BenchCommand;
 import io.tidetable.cli.bench.DemoCommand;
 import io.tidetable.cli.bench.ScenarioCommand;
@@ -84,6 +85,7 @@ public final class Main {
             EraseCommand.class,
             DrainCommand.class,
             RetireCommand.class,
+            UpgradeCommand.class,
             AcceptReplayCommand.class,
             AcceptClockCommand.class,
             BenchCommand.class,

@@ -95,6 +95,15 @@ public interface Admin {
     /** Lets batch time jump ahead to the nodes' clocks, which expires the rows that are due by then (R11). */
     void acceptClock();
 
+    /**
+     * Ends a rolling upgrade: the nodes begin to use the new release's format, and none can go back. It does nothing if they already do.
+     *
+     * @throws RefusedException while a node is down or runs an earlier release
+     */
+    default void finalizeUpgrade() {
+        throw new UnsupportedOperationException();
+    }
+
     /** Takes each pending erasure as far as it can go now. The controller's node calls this by itself. */
     void advanceErasures();
 

@@ -74,7 +74,12 @@ final class ControlPortTest {
             cluster.start(0);
             int port = Sockets.controlPort(cluster.address(0)).getPort();
             Map<String, byte[]> frames = Map.of(
-                    "0.6.0 or earlier", new byte[] {0x54, 1}, "0.10.0 or later", new byte[] {0x54, 2, 3, (byte) 0xe8});
+                    "0.6.0 or earlier",
+                    new byte[] {0x54, 1},
+                    "0.8.0 or later",
+                    new byte[] {0x54, 2, 3, 0x20},
+                    "0.11.0 or later",
+                    new byte[] {0x54, 2, 4, 0x4c, 3, (byte) 0xe8});
             for (var frame : frames.entrySet()) {
                 try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
                     socket.getOutputStream().write(frame.getValue());

@@ -25,6 +25,7 @@ import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.jobs.JointErasure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,7 +90,7 @@ public final class Node {
             }
             case ToMember message -> receive(from, message);
             case ToExecutor.ForRow(List<Peer> others, ToExecutor.Order order) -> {
-                var inner = new Envelope(envelope.routingVersion(), order);
+                var inner = new Envelope(envelope.format(), envelope.routingVersion(), order);
                 others.forEach(other -> context.ports().links().send(other, TrafficClass.PROMPT, inner));
                 context.ports().links().flush();
                 receive(from, inner);
@@ -162,7 +163,15 @@ public final class Node {
     /** Takes any request but a hello, on any thread. A read that need not wait is answered before this returns. */
     public void handle(Request request, Caller caller) {
         Roles member = roles;
-        if (request instanceof Request.ForController forwarded)
+        ClusterOutline known = outline;
+        Optional<String> tooNew =
+                Request.CODECS.objection(known == null ? Format.OLDEST_PEER : known.format(), request);
+        if (tooNew.isPresent())
+            caller.reply(
+                    known == null
+                            ? new Reply.Refused(request.id(), Refusal.UNAVAILABLE, notJoined())
+                            : new Reply.Refused(request.id(), Refusal.INVALID, tooNew.get()));
+        else if (request instanceof Request.ForController forwarded)
             context.host().execute(() -> forwarder.forward(forwarded, caller));
         else if (member == null) caller.reply(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, notJoined()));
         else member.router().handle(request, caller);

@@ -42,8 +42,8 @@ public final class Statuses {
                 List.of(),
                 new Status.Partitions(2, 0, 1, 0, 1500),
                 List.of(
-                        new Status.NodeStatus("n0", address, "up", true, "a", 1, 2, 0, load, true),
-                        new Status.NodeStatus("n1", "127.0.0.1:1", "down", true, "b", 1, 0, 2, load, false)),
+                        new Status.NodeStatus("n0", address, "up", true, "a", 1, 2, 0, load, true, "0.9.0"),
+                        new Status.NodeStatus("n1", "127.0.0.1:1", "down", true, "b", 1, 0, 2, load, false, "")),
                 List.of(0, -1),
                 List.of(new Status.EpochTiming(7, System.currentTimeMillis(), 100, 5, 10, 200, 30)),
                 List.of(new Status.HotKey("viewers", hotKey, 30, 0.3)),
@@ -62,6 +62,7 @@ public final class Statuses {
                 List.of(),
                 0,
                 List.of(new JobStatus(JobDirectory.MAIN, 1, JobStatus.RUNNING, 7, false, List.of("viewers"))),
-                problems.isEmpty());
+                problems.isEmpty(),
+                new Status.Upgrade(Release.CURRENT, false, ""));
     }
 }

@@ -3,6 +3,7 @@ package io.tidetable.node;
 import io.tidetable.node.process.CrashReports;
 import io.tidetable.node.process.NativeFolder;
 import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.storage.folder.FormatMark;
 import io.tidetable.storage.io.Presence;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +60,14 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
             throw new IOException(root + " belongs to 'tidetable dev', and cannot be part of a real cluster");
     }
 
+    /** Call it before any file is changed. The node can then go on with the later release as if it had only been stopped. */
+    private void refuseIfFinalizedLater() throws IOException {
+        if (!isUsed()) return;
+        try (Stream<Path> files = Files.list(store())) {
+            FormatMark.check(files.map(file -> file.getFileName().toString()).toList());
+        }
+    }
+
     Path store() {
         return root.resolve("store");
     }
@@ -69,6 +79,7 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
 
     /** As {@link NativeFolder#choose}, with a spare folder in this one. */
     public void chooseNativeFolder() throws IOException {
+        refuseIfFinalizedLater();
         Path spare = root.resolve("native");
         NativeFolder.clear(spare);
         NativeFolder.choose(spare);
@@ -84,6 +95,7 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
 
     /** Makes what is missing, and keeps other nodes out until the result is closed. */
     FileChannel lock() throws IOException {
+        refuseIfFinalizedLater();
         PrivateFiles.createFolder(root);
         for (Path part : List.of(store(), control())) {
             Optional<String> danger = inMemory(PrivateFiles.closeFolder(part));

@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.tidetable.api.Job;
+import io.tidetable.simulator.check.ActiveFormat;
 import io.tidetable.simulator.check.Announced;
 import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Invariant;
@@ -85,6 +86,7 @@ final class Trial implements AutoCloseable {
                 new P5NextBatch(epochs),
                 new P6Fresh(epochs, setup.intervalNanos(), mode == Mode.CALM),
                 new P7Majority(world),
+                new ActiveFormat(world, epochs),
                 new R14Kept(world, epochs),
                 new R16Spread(world));
         if (extra == Extra.TIMERS) invariants.add(new OnTime(epochs, world.trace));

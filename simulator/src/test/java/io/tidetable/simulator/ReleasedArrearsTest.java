@@ -20,6 +20,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.codec.Format;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,7 +142,8 @@ class ReleasedArrearsTest extends SmallEpochs {
             world.control.rewriting = UnaryOperator.identity();
             List<Decision> decisions = new ArrayList<>(first.get());
             decisions.addAll(proposal.decisions());
-            return Proposal.CODEC.encode(new Proposal(proposal.baseVersion(), proposal.nonce(), decisions));
+            return Proposal.CODEC.encode(
+                    Format.CURRENT, new Proposal(proposal.baseVersion(), proposal.nonce(), decisions));
         };
         within(5, () -> state.arrears().any());
         world.servers.forEach(Server::cutPower);

@@ -51,6 +51,11 @@ public sealed interface AdminRequest extends Request.ForController {
     @Tag(0x572f)
     record AcceptReplay(long id) implements AdminRequest {}
 
+    /** Makes the newest format that all nodes write the active one. It is refused while a node is down or runs an earlier release. */
+    @Tag(0x5e02)
+    @Since(Format.V8)
+    record FinalizeUpgrade(long id) implements AdminRequest {}
+
     /** Says that the nodes' clocks are right, so that batch time jumps ahead to them. */
     @Tag(0xc3c6)
     record AcceptClock(long id) implements AdminRequest {}

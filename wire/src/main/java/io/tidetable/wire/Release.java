@@ -13,6 +13,9 @@ public final class Release {
      */
     public static final int PEER_PROTOCOL = 9_00;
 
+    /** That of the oldest release whose nodes this one serves with: the release of {@code Format.OLDEST_PEER}. */
+    public static final int OLDEST_PEER_PROTOCOL = 9_00;
+
     /** Releases up to 0.6.0 counted their protocols from 1. */
     private static final int FIRST_SPELT_PROTOCOL = 7_00;
 
@@ -24,7 +27,7 @@ public final class Release {
                 ? "0.6.0 or earlier"
                 : "%d.%d.%d or later"
                         .formatted(peerProtocol / 1_00_00, peerProtocol / 1_00 % 1_00, peerProtocol % 1_00);
-        return "it runs Tidetable %s, and this node runs %s. Stop all nodes, and start them all on the newer release"
+        return "it runs Tidetable %s, and this node runs %s. The two cannot serve together. Stop all nodes, and start them all on the newer release"
                 .formatted(peer, CURRENT);
     }
 }

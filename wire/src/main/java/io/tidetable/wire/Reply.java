@@ -3,6 +3,7 @@ package io.tidetable.wire;
 import io.tidetable.wire.backup.TaskState;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Codecs;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
@@ -16,12 +17,17 @@ import java.util.List;
 
 /** What a node answers. Any request may get {@link Refused}, and any write {@link Unknown}. */
 public sealed interface Reply {
-    Codec<Reply> CODEC = Codec.of(Reply.class);
+    Codecs<Reply> CODECS = Codecs.lossy(Reply.class);
+    Codec<Reply> CODEC = CODECS.in(Format.CURRENT);
 
     long id();
 
     @Tag(0x97a2)
     record Done(long id) implements Reply {}
+
+    /** Comes before the answer to the hello of a newer client. From then on, both use the format of that number. It never grows. */
+    @Tag(0x5e01)
+    record OlderNode(long id, int format) implements Reply {}
 
     /** The node's monotonic clock. It welcomes a client, or says that an update came too late and was not logged. */
     @Tag(0xebee)

@@ -5,6 +5,7 @@ import io.tidetable.wire.backup.BackupTask;
 import io.tidetable.wire.batch.BatchOptions;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Codecs;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
@@ -24,7 +25,8 @@ public sealed interface Request {
      */
     int JOB_MAGIC = 0x54544a31;
 
-    Codec<Request> CODEC = Codec.of(Request.class);
+    Codecs<Request> CODECS = Codecs.exact(Request.class);
+    Codec<Request> CODEC = CODECS.in(Format.CURRENT);
 
     long id();
 

@@ -18,7 +18,7 @@ import java.util.Map;
  * @param barrier the nodes that the open epoch is waiting for
  * @param owners for each partition an index into {@code nodes}, or -1
  * @param problemCodes the code of each of the {@code problems}, in the same order
- * @param release that of the nodes, which all run the same one
+ * @param release the controller's
  * @param keysKnownSinceMillis the time since which every partition knows callers' idempotency keys, or 0 if none has forgotten any
  * @param jobs first the job that the figures are about, and then, if that is main, the named jobs
  * @param readyForRestart whether the next node may be restarted: the cluster is healthy, and every node has its share of the partitions
@@ -45,7 +45,15 @@ public record Status(
         @Since(Format.V6) List<Problem.Code> problemCodes,
         @Since(Format.V6) long keysKnownSinceMillis,
         @Since(Format.V6) List<JobStatus> jobs,
-        @Since(Format.V6) boolean readyForRestart) {
+        @Since(Format.V6) boolean readyForRestart,
+        @Since(Format.V8) Upgrade upgrade) {
+
+    /**
+     * @param active the release whose format the nodes write. Any node can go back to it.
+     * @param canFinalize whether all nodes are up, and all run a release with a later format
+     * @param obstacle what keeps an upgrade from being finalized, or empty
+     */
+    public record Upgrade(String active, boolean canFinalize, String obstacle) {}
 
     /**
      * @param recovering being loaded, or starting a new log segment
@@ -57,6 +65,7 @@ public record Status(
     /**
      * @param state up, slow, draining, drained, down or retired. A drained node holds no needed copy, and is no voter.
      * @param holdsCopies whether some partition counts on this node's disk for one of its three copies
+     * @param release empty while the node is not a member
      */
     public record NodeStatus(
             String id,
@@ -68,7 +77,8 @@ public record Status(
             int owned,
             int inherited,
             NodeLoad load,
-            @Since(Format.V6) boolean holdsCopies) {}
+            @Since(Format.V6) boolean holdsCopies,
+            @Since(Format.V8) String release) {}
 
     /** @param replayDebtMillis processor time to replay what the node's checkpoints lack */
     public record NodeLoad(
@@ -165,6 +175,7 @@ public record Status(
                 allCodes,
                 keysKnownSinceMillis,
                 allJobs,
-                allReadyForRestart);
+                allReadyForRestart,
+                upgrade);
     }
 }

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Lossy;
+import io.tidetable.wire.codec.NewerFormatException;
+import io.tidetable.wire.codec.NodeCodec;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.codec.Tag;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class GrowthTest {
@@ -82,6 +87,48 @@ class GrowthTest {
 
     @Test
     void aNodesOwnRecordIsInTheCurrentFormat() {
-        assertThat(StoredCodec.forNodes(After.class).encode(AFTER)[1]).isEqualTo((byte) Format.CURRENT.number());
+        assertThat(NodeCodec.of(After.class).encode(Format.CURRENT, AFTER)[1])
+                .isEqualTo((byte) Format.CURRENT.number());
+    }
+
+    enum Colour {
+        RED,
+        @Since(Format.NEXT)
+        BLUE
+    }
+
+    sealed interface Shape {
+        @Tag(1)
+        record Dot(Colour colour, @Since(Format.NEXT) Label label) implements Shape {}
+
+        @Tag(2)
+        @Since(Format.NEXT)
+        record Line() implements Shape {}
+
+        @Tag(3)
+        record Shown(@Lossy Dot dot) implements Shape {}
+    }
+
+    record Label(byte[] text, long size) {}
+
+    @Test
+    void aNodesWriterRefusesWhatTheActiveFormatCannotHold() {
+        NodeCodec<Shape> codec = NodeCodec.of(Shape.class);
+        Label none = new Label(new byte[0], 0);
+        var labelled = new Shape.Dot(Colour.RED, new Label(new byte[] {1}, 0));
+        Map<String, Shape> tooNew =
+                Map.of("Dot.label", labelled, "BLUE", new Shape.Dot(Colour.BLUE, none), "Line", new Shape.Line());
+
+        tooNew.forEach((what, shape) -> {
+            assertThatThrownBy(() -> codec.encode(Format.V8, shape))
+                    .isInstanceOf(NewerFormatException.class)
+                    .hasMessageContainingAll(what, "upgrade finalize");
+            assertThatThrownBy(() -> Codec.of(Shape.class).encode(shape)).isInstanceOf(NewerFormatException.class);
+            assertThat(codec.decode(codec.encode(Format.NEXT, shape)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(shape);
+        });
+        assertThat(codec.encode(Format.V8, new Shape.Dot(Colour.RED, none))).containsExactly(0xff, 8, 0, 1, 0);
+        assertThat(codec.encode(Format.V8, new Shape.Shown(labelled))).containsExactly(0xff, 8, 0, 3, 0);
     }
 }

@@ -72,7 +72,7 @@ public final class StatusText {
         add(
                 "Epoch       %d, lag %,d ms (interval %d ms), job version %d",
                 status.epoch(), status.lagMillis(), status.intervalMillis(), status.jobVersion());
-        add("Release     %s", status.release());
+        add("Release     %s", releases(status));
         add(
                 "Controller  %s",
                 status.controller().isEmpty()
@@ -106,6 +106,28 @@ public final class StatusText {
                 totals.discardedAttempts(), totals.shadowTakeovers(), totals.partitionsMoved(), totals.nodesSetAside());
     }
 
+    private static String releases(Status status) {
+        String running = status.nodes().stream()
+                .map(Status.NodeStatus::release)
+                .filter(release -> !release.isEmpty())
+                .distinct()
+                .collect(Collectors.joining(" and "));
+        if (running.isEmpty()) return status.release();
+        return status.upgrade().canFinalize()
+                ? running + ", not finalized yet: see 'tidetable upgrade status'"
+                : running;
+    }
+
+    /** Each node's release. */
+    static String ofReleases(List<Status.NodeStatus> nodes) {
+        StatusText text = new StatusText();
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("NODE", "STATE", "RELEASE"));
+        nodes.forEach(node -> rows.add(List.of(node.id(), node.state(), node.release())));
+        text.table(rows);
+        return text.lines.stream().map(Printable::printable).collect(Collectors.joining("\n"));
+    }
+
     private static String knownKeys(long sinceMillis) {
         return sinceMillis == 0
                 ? "no idempotency key has been forgotten"
@@ -131,7 +153,8 @@ public final class StatusText {
                 "SPILLED",
                 "DISK",
                 "BACKLOG",
-                "REPLAY DEBT"));
+                "REPLAY DEBT",
+                "RELEASE"));
         for (Status.NodeStatus node : status.nodes()) {
             Status.NodeLoad load = node.load();
             rows.add(List.of(
@@ -146,7 +169,8 @@ public final class StatusText {
                     mebibytes(load.spill().bytes()),
                     mebibytes(load.diskBytes()),
                     mebibytes(load.backlogBytes()),
-                    load.replayDebtMillis() + " ms"));
+                    load.replayDebtMillis() + " ms",
+                    node.release()));
         }
         table(rows);
     }

@@ -17,7 +17,7 @@ import org.apache.ratis.util.IOUtils;
  * One blocking connection, on which each request gets one reply.
  *
  * <pre>
- * frame: | magic, 2 | protocol, 2 | job, 8 | kind, 1 | length, 4 | body |
+ * frame: | magic, 2 | protocol, 2 | oldest peer's protocol, 2 | job, 8 | kind, 1 | length, 4 | body |
  * </pre>
  */
 final class Connection implements Closeable {
@@ -54,6 +54,7 @@ final class Connection implements Closeable {
     void write(Frame frame) throws IOException {
         out.writeShort(MAGIC);
         out.writeShort(Release.PEER_PROTOCOL);
+        out.writeShort(Release.OLDEST_PEER_PROTOCOL);
         out.writeLong(job);
         out.writeByte(frame.kind());
         out.writeInt(frame.body().length);
@@ -66,7 +67,8 @@ final class Connection implements Closeable {
         if (magic == EARLIER_MAGIC) throw new OtherReleaseException(1);
         if (magic != MAGIC) throw new ProtocolException("not a Tidetable node");
         int version = in.readUnsignedShort();
-        if (version != Release.PEER_PROTOCOL) throw new OtherReleaseException(version);
+        if (version < Release.OLDEST_PEER_PROTOCOL || in.readUnsignedShort() > Release.PEER_PROTOCOL)
+            throw new OtherReleaseException(version);
         // A node that is cut off still runs a removed job, whose ports a new job may have on the other nodes.
         if (in.readLong() != job) throw new ProtocolException("a process of another job");
         int kind = in.readUnsignedByte();

@@ -2,6 +2,8 @@ package io.tidetable.core.config;
 
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.upgrade.Build;
 import java.util.List;
 
 /**
@@ -11,6 +13,15 @@ import java.util.List;
  * @param founding used only if this node is the first controller of a new cluster
  */
 public record NodeConfig(
-        Peer self, List<String> seeds, double weight, String domain, Founding founding, Tuning tuning) {
-    public record Founding(int partitions, int intervalMillis, JobSpec job) {}
+        Peer self, List<String> seeds, double weight, String domain, Founding founding, Tuning tuning, Build build) {
+    /** @param format the active one at first. A named job starts with that of the job main. */
+    public record Founding(int partitions, int intervalMillis, JobSpec job, Format format) {
+        public Founding(int partitions, int intervalMillis, JobSpec job) {
+            this(partitions, intervalMillis, job, Format.CURRENT);
+        }
+    }
+
+    public NodeConfig(Peer self, List<String> seeds, double weight, String domain, Founding founding, Tuning tuning) {
+        this(self, seeds, weight, domain, founding, tuning, Build.THIS);
+    }
 }

@@ -35,6 +35,7 @@ import io.tidetable.core.spi.engine.SnapshotPart;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,6 +138,11 @@ final class Controller {
         List<Decision> decisions = new ArrayList<>(founding);
         if (founding.isEmpty()) decisions.add(new Decision.Abort());
         decisions.add(new Decision.Takeover(context.self()));
+        // A cluster that has stopped in order to skip releases goes straight to the oldest format that this one writes.
+        int least = founding.isEmpty()
+                ? context.config().build().oldestFormat()
+                : context.config().founding().format().number();
+        if (least > state.format().number()) decisions.add(new Decision.Finalize(least));
         if (state.isMember(context.self())) decisions.addAll(repairs());
         propose(decisions);
     }
@@ -146,7 +152,8 @@ final class Controller {
         proposedNanos = context.now();
         inFlight = ToMember.Decided.of(proposal, state);
         outage.proposed(proposal);
-        context.ports().controlLog().propose(Proposal.CODEC.encode(proposal));
+        Format format = state.cluster() == 0 ? context.config().founding().format() : state.format();
+        context.ports().controlLog().propose(Proposal.CODEC.encode(format, proposal));
     }
 
     /** Takes a proposal that has changed the state. Returns false if it is not this controller's. */

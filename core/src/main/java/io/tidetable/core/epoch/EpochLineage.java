@@ -11,6 +11,7 @@ import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.core.wal.Cut;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.codec.Format;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,7 @@ final class EpochLineage implements EpochRun.Listener {
     private static final int EARLY_DIVISOR = 1024;
 
     private final CommittedEpoch epoch;
+    private final Format format;
     private final int jobVersion;
     private final Catalog catalog;
     private final int rounds;
@@ -60,6 +62,7 @@ final class EpochLineage implements EpochRun.Listener {
         this.rounds = rounds;
         this.rows = rows;
         this.epoch = epoch;
+        format = context.state().format();
         this.updates = updates;
         this.groups = groups;
         this.sender = sender;
@@ -116,7 +119,7 @@ final class EpochLineage implements EpochRun.Listener {
             if (outcome.inputs().get(round).length > 0) inputRounds.add(round);
         }
         var lineage = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests(), inputRounds);
-        send(place, lineage.toChunk(nextId(outcome.partition(), place, true), unsent));
+        send(place, lineage.toChunk(format, nextId(outcome.partition(), place, true), unsent));
         requestIds[place] = IdempotencyTable.Applied.of(applied, epoch.timeMillis(), catalog);
         partitions[place] = outcome.partition();
         records[place] = outcome.records();

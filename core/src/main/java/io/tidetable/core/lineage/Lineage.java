@@ -11,6 +11,7 @@ import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.BigEndian;
 import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.NodeCodec;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import io.tidetable.wire.codec.Varint;
@@ -33,18 +34,19 @@ public record Lineage(
         List<LogEntry> updates,
         List<Long> digests,
         @Since(Format.V6) List<Integer> inputRounds) {
-    private static final StoredCodec<Lineage> CODEC = StoredCodec.forNodes(Lineage.class);
+    private static final NodeCodec<Lineage> CODEC = NodeCodec.of(Lineage.class);
 
     /** Its format, a version and a time, and three counts of zero in a byte each. */
-    private static final byte[] EMPTY = CODEC.encode(new Lineage(0, 0, List.of(), List.of(), List.of()));
+    private static final byte[] EMPTY =
+            CODEC.encode(Format.FIRST_ROLLING, new Lineage(0, 0, List.of(), List.of(), List.of()));
 
     private static final int JOB_VERSION = StoredCodec.headBytes(EMPTY);
     private static final int TIME = JOB_VERSION + Integer.BYTES;
     private static final int UPDATES = TIME + Long.BYTES;
 
-    public HistoryChunk toChunk(ChunkId id, List<byte[]> inputs) {
+    public HistoryChunk toChunk(Format active, ChunkId id, List<byte[]> inputs) {
         List<byte[]> sections = new ArrayList<>(inputs.size() + 1);
-        sections.add(encode());
+        sections.add(StoredCodec.headed(active, encode()));
         sections.addAll(inputs);
         return new HistoryChunk(id, sections);
     }
@@ -94,9 +96,10 @@ public record Lineage(
         return bytes;
     }
 
-    /** Updates of the current format stay in the section. */
+    /** Updates of the formats that nodes write stay in the section. */
     private static Lineage decode(byte[] section) {
-        if (!Arrays.equals(section, 0, JOB_VERSION, EMPTY, 0, JOB_VERSION)) return CODEC.decode(section);
+        if (Format.FIRST_ROLLING.isAfter(Format.of(StoredCodec.formatNumber(section), Lineage.class)))
+            return CODEC.decode(section);
         var in = new PackedReader(section, UPDATES, section.length);
         int count = in.length();
         FlatEntries entries = FlatEntries.in(section, in.position(), count);

@@ -41,7 +41,7 @@ public record Context(NodeConfig config, Ports ports, ClusterState state, InputP
 
     public void send(Peer to, TrafficClass trafficClass, Message message) {
         if (!state.nodes().wasRemoved(to))
-            ports.links().send(to, trafficClass, new Envelope(state.routingVersion(), message));
+            ports.links().send(to, trafficClass, new Envelope(state.format(), state.routingVersion(), message));
     }
 
     public void tellController(ToController message) {

@@ -69,7 +69,7 @@ public final class Membership {
         if (lease.held() || !disk.tried()) return;
         NodeConfig config = context.config();
         var join = new ToController.Join(
-                new Member(config.self(), config.weight(), config.domain(), false),
+                new Member(config.self(), config.weight(), config.domain(), false, config.build()),
                 context.ports().mark().cluster(),
                 disk.full() || context.ports().damage().failedSinceAdmission(),
                 retiring());
@@ -133,10 +133,13 @@ public final class Membership {
         ClusterIdStore mark = context.ports().mark();
         if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {
             context.host().halt(foreignDisk(mark.cluster(), state.cluster()));
+        } else if (state.format().number() > context.config().build().newestFormat()) {
+            context.host().halt(context.config().build().misfit(state.format()));
         } else if (state.nodes().wasRemoved(context.self())) {
             context.host().restart("removed from the cluster");
         } else if (state.isMember(context.self())) {
             if (mark.cluster() == 0) mark.claim(state.cluster());
+            mark.require(state.format());
             if (!admitted && !enter()) return;
             forgetRemoved();
             changed.run();

@@ -4,6 +4,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.spi.engine.SnapshotPart;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.codec.Lossy;
 import io.tidetable.wire.codec.Tag;
 import java.util.Arrays;
 import java.util.List;
@@ -110,5 +111,5 @@ public sealed interface ToMember extends Message {
     }
 
     @Tag(0x2bde)
-    record Answer(long ticket, Reply reply) implements ToMember {}
+    record Answer(long ticket, @Lossy Reply reply) implements ToMember {}
 }

@@ -2,6 +2,7 @@ package io.tidetable.core.metadata;
 
 import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.codec.Format;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -21,7 +22,8 @@ public record ClusterOutline(
         boolean drained,
         boolean controls,
         Map<String, String> addresses,
-        int founders) {
+        int founders,
+        Format format) {
     public static ClusterOutline of(ClusterState state, Peer self) {
         Map<String, String> addresses = new LinkedHashMap<>();
         if (!state.namedJobs.directory().jobs().isEmpty()) {
@@ -39,6 +41,7 @@ public record ClusterOutline(
                 state.nodes.decommissioned.contains(self.name()),
                 self.equals(state.controller),
                 addresses,
-                addresses.isEmpty() ? 0 : state.nodes.founders().size());
+                addresses.isEmpty() ? 0 : state.nodes.founders().size(),
+                state.format);
     }
 }

@@ -13,6 +13,7 @@ import io.tidetable.core.upgrade.Arrears;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.erasure.ErasureState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState implements ControlLog.Machine {
     public static final int MAX_STREAMS = 1_000_000;
 
+    Format format = Format.FIRST_ROLLING;
     long version;
     long cluster;
     int intervalMillis;
@@ -101,6 +103,11 @@ public final class ClusterState implements ControlLog.Machine {
 
     public long version() {
         return version;
+    }
+
+    /** The active format, in which nodes write all that they send and store. It changes only with the routing version. */
+    public Format format() {
+        return format;
     }
 
     /** 0 until the cluster is founded. */

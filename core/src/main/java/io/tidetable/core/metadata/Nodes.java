@@ -194,7 +194,7 @@ public final class Nodes {
     }
 
     void drain(String node, boolean draining) {
-        members.computeIfPresent(node, (_, m) -> new Member(m.peer(), m.weight(), m.domain(), draining));
+        members.computeIfPresent(node, (_, m) -> new Member(m.peer(), m.weight(), m.domain(), draining, m.build()));
     }
 
     void decommission(String node, boolean draining) {

@@ -9,6 +9,7 @@ import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.core.upgrade.Arrears;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.codec.NodeCodec;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
@@ -52,7 +53,8 @@ record StateImage(
         @Since(Format.V6) NamedJobs namedJobs,
         @Since(Format.V6) PreviousJob previousJob,
         @Since(Format.V6) List<Peer> awaited,
-        @Since(Format.V7) List<byte[]> stagedJar) {
+        @Since(Format.V7) List<byte[]> stagedJar,
+        @Since(Format.V8) int activeFormat) {
     /** The last of the formats in which the image counted its own growth. It now grows as any stored record does. */
     static final int FORMAT = 8;
 
@@ -61,7 +63,7 @@ record StateImage(
     /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
     private static final int[] LISTS_LACKING = {10, 8, 5, 4, 3, 2, 1, 0};
 
-    private static final StoredCodec<StateImage> CODEC = StoredCodec.forNodes(StateImage.class);
+    private static final NodeCodec<StateImage> CODEC = NodeCodec.of(StateImage.class);
 
     static StateImage of(ClusterState state) {
         return new StateImage(
@@ -98,10 +100,12 @@ record StateImage(
                 state.namedJobs,
                 state.previousJob,
                 List.copyOf(state.nodes.awaited),
-                state.stagedJar);
+                state.stagedJar,
+                state.format.number());
     }
 
     void restore(ClusterState state) {
+        state.format = Format.of(Math.max(activeFormat, Format.FIRST_ROLLING.number()), StateImage.class);
         state.version = version;
         state.cluster = cluster;
         state.intervalMillis = intervalMillis;
@@ -128,7 +132,7 @@ record StateImage(
     }
 
     byte[] encode() {
-        return CODEC.encode(this);
+        return CODEC.encode(Format.of(activeFormat, StateImage.class), this);
     }
 
     static StateImage decode(byte[] bytes) {

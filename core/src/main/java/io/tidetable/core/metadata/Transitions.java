@@ -12,9 +12,12 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.OutputFloors;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JointErasure;
+import io.tidetable.wire.upgrade.Build;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.io.ByteArrayOutputStream;
 import java.util.BitSet;
@@ -43,6 +46,9 @@ final class Transitions {
                 state.takeovers++;
                 state.stagedJar.clear();
             }
+            case Decision.Finalize(int number) ->
+                state.format =
+                        Format.numbered(number).orElseThrow(() -> new MalformedException(Build.outdated(number)));
             case Decision.Abort _ -> state.nextEpoch++;
             case Decision.Admit admit -> state.nodes.admit(admit.member());
             case Decision.Remove remove -> {

@@ -113,7 +113,10 @@ public final class GroupCommit {
             context.send(
                     outlet.peer,
                     TrafficClass.PROMPT,
-                    new ToLog.Append(updates.stamp, steady ? commitGroupNanos : 0, outlet.entries.toRecord()));
+                    new ToLog.Append(
+                            updates.stamp,
+                            steady ? commitGroupNanos : 0,
+                            outlet.entries.toRecord(context.state().format())));
             outlet.entries.clear();
             outlet.unsynced.add(
                     new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count), isAwaited ? commitGroups : 0));

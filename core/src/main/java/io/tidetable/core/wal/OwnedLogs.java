@@ -139,8 +139,10 @@ public final class OwnedLogs {
             }
         }
         fences.forEach((peer, takeovers) -> context.send(peer, TrafficClass.PROMPT, new ToLog.Fence(takeovers)));
-        starts.forEach(
-                (peer, tails) -> context.send(peer, TrafficClass.PROMPT, new ToLog.Start(EncodedTails.write(tails))));
+        starts.forEach((peer, tails) -> context.send(
+                peer,
+                TrafficClass.PROMPT,
+                new ToLog.Start(EncodedTails.write(context.state().format(), tails))));
     }
 
     private static void ask(OwnedLog log, Peer member, Map<Peer, List<ToLog.Takeover>> fences) {

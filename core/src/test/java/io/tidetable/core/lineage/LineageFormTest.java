@@ -8,7 +8,7 @@ import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
-import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.codec.NodeCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LineageFormTest {
-    private static final StoredCodec<Lineage> CODEC = StoredCodec.forNodes(Lineage.class);
+    private static final NodeCodec<Lineage> CODEC = NodeCodec.of(Lineage.class);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 127, 300})
@@ -29,10 +29,11 @@ class LineageFormTest {
                 .toList();
         var lineage = new Lineage(7, 1234, updates, List.of(-1L, 0L, 8L), List.of(0, 0, 2));
 
-        HistoryChunk chunk = lineage.toChunk(new ChunkId(9, 1, ChunkId.Kind.LINEAGE, 1, 2, 0, true), List.of());
+        HistoryChunk chunk =
+                lineage.toChunk(Format.CURRENT, new ChunkId(9, 1, ChunkId.Kind.LINEAGE, 1, 2, 0, true), List.of());
 
-        assertThat(chunk.sections().getFirst()).isEqualTo(CODEC.encode(lineage));
-        assertThat(CODEC.encode(Lineage.of(chunk))).isEqualTo(CODEC.encode(lineage));
+        assertThat(chunk.sections().getFirst()).isEqualTo(CODEC.encode(Format.CURRENT, lineage));
+        assertThat(CODEC.encode(Format.CURRENT, Lineage.of(chunk))).isEqualTo(CODEC.encode(Format.CURRENT, lineage));
     }
 
     @Test
@@ -41,7 +42,7 @@ class LineageFormTest {
         List<HistoryChunk> parts = List.of(
                 new HistoryChunk(part(0, false), List.of(new byte[] {1, 2})),
                 new HistoryChunk(part(1, false), List.of(new byte[] {3})),
-                lineage.toChunk(part(2, true), List.of(new byte[] {4}, new byte[] {5})));
+                lineage.toChunk(Format.CURRENT, part(2, true), List.of(new byte[] {4}, new byte[] {5})));
 
         assertThat(sectionsByRound(parts)).containsExactly("", "[1, 2][3][4]", "", "[5]");
     }

@@ -15,6 +15,7 @@ import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.codec.Format;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,8 @@ class PackingTest {
             Proposal proposal = commit(thousandStreams(from));
             ToMember.Decided sent = ToMember.Decided.of(proposal, state);
 
-            assertThat(Proposal.CODEC.encode(sent.unpack(state))).isEqualTo(Proposal.CODEC.encode(proposal));
+            assertThat(Proposal.CODEC.encode(Format.CURRENT, sent.unpack(state)))
+                    .isEqualTo(Proposal.CODEC.encode(Format.CURRENT, proposal));
             if (from > 0) assertThat(Envelope.CODEC.size(new Envelope(0, sent))).isLessThan(12_000);
             state.apply(proposal);
         }

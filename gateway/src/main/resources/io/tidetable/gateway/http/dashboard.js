@@ -153,7 +153,7 @@ function showNodes(status) {
     const load = node.load;
     const figures = [compact(load.rows), size(load.memory_bytes), size(load.disk_bytes), duration(load.replay_debt_millis)];
     return tableRow(
-      [name, element('span', `pill ${tone}`, node.state), role],
+      [name, element('span', `pill ${tone}`, node.state), role, node.release],
       [whole(node.owned), whole(node.inherited), ...figures.map(text => isUp(node) ? ifKnown(status, text) : '–')]);
   }));
 }

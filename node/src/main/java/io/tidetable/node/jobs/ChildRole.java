@@ -24,7 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** The process of a named job. What an operator has told the job main about nodes, it repeats to its own job. */
+/** The process of a named job. What an operator has told the job main about nodes and upgrades, it repeats to its own job. */
 public final class ChildRole implements ProcessRole {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
@@ -131,6 +131,10 @@ public final class ChildRole implements ProcessRole {
                 .get()
                 .filter(own -> own.drained() != bulletin.drained())
                 .isPresent()) process.request(new AdminRequest.Drain(0, process.id(), bulletin.drained()));
+        if (process.outline()
+                .get()
+                .filter(own -> own.controls() && bulletin.format().isAfter(own.format()))
+                .isPresent()) process.request(new AdminRequest.FinalizeUpgrade(0));
     }
 
     /** This ends the start of a new job, and frees the names that a deploy reserved and did not use. */

@@ -134,7 +134,8 @@ final class Children implements AutoCloseable {
                 share.workersOf(job),
                 outline.intervalMillis(),
                 founding.map(NamedJobs.Founding::first).orElseGet(EmptyJob::spec),
-                hold.toMillis());
+                hold.toMillis(),
+                outline.format());
     }
 
     /** The nodes that founded a job may all have been replaced. The voters come first, since the others may be as new as this node. */
@@ -155,7 +156,8 @@ final class Children implements AutoCloseable {
                 outline.drained(),
                 node.controlLog().retired(),
                 posted.apply(job),
-                outline.founders());
+                outline.founders(),
+                outline.format());
     }
 
     private static long revisionOf(ClusterOutline outline) {

@@ -5,6 +5,7 @@ import io.tidetable.node.process.CrashReports;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Tag;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,8 +17,8 @@ import java.util.List;
 /** Loads a job in a process of its own, so that code which hangs, exits or fills the heap while it defines itself harms nobody. */
 public final class JobTrial {
     private static final Duration LIMIT = Duration.ofSeconds(20);
-    private static final Framed<JobSpec> QUESTION = new Framed<>(Codec.of(JobSpec.class));
-    private static final Codec<Verdict> ANSWER = Codec.of(Verdict.class);
+    private static final Framed<JobSpec> QUESTION = new Framed<>(Codec.of(JobSpec.class, Format.CURRENT));
+    private static final Codec<Verdict> ANSWER = Codec.of(Verdict.class, Format.CURRENT);
 
     sealed interface Verdict {}
 

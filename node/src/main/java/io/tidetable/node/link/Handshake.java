@@ -59,10 +59,10 @@ final class Handshake {
         return STATEMENT.encode(new Statement(byDialler, opening, answer, listener.port()));
     }
 
-    /** Why the two cannot talk, whichever incarnations they are. */
+    /** Why the two cannot talk, whichever incarnations they are. Only the newer of two releases knows whether they are neighbours. */
     static Optional<String> mismatch(Opening opening, Answer answer) {
         for (int protocol : new int[] {opening.wireVersion, answer.wireVersion})
-            if (protocol != Release.PEER_PROTOCOL) return Optional.of(Release.mismatch(protocol));
+            if (protocol < Release.OLDEST_PEER_PROTOCOL) return Optional.of(Release.mismatch(protocol));
         return opening.tls == answer.tls ? Optional.empty() : Optional.of("only one of the two nodes uses TLS");
     }
 

@@ -20,6 +20,7 @@ final class AdminActions {
             case AdminRequest.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
             case AdminRequest.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
             case AdminRequest.Retire retire -> "retire " + printable(retire.node());
+            case AdminRequest.FinalizeUpgrade _ -> "finalize the upgrade";
             case AdminRequest.AcceptClock _ -> "accept the clocks";
             case AdminRequest.AcceptReplay _ -> "accept replayed state";
             case AdminRequest.Purge purge -> "remove the history up to epoch " + purge.epoch() + ", for an erasure";

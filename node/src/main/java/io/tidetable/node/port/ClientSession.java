@@ -15,6 +15,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.frame.UpdateFrame;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.kind.StreamKind;
@@ -291,7 +292,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     private void greet(Request request) {
-        if (request instanceof Request.Hello hello) dialect = Dialect.nearest(hello.wireVersion());
+        if (request instanceof Request.Hello hello) {
+            dialect = Dialect.nearest(hello.wireVersion());
+            if (hello.wireVersion() > Format.CURRENT.number())
+                write(new Reply.OlderNode(hello.id(), Format.CURRENT.number()));
+        }
         Greeting greeting = request instanceof Request.Hello hello
                 ? greeter.apply(hello)
                 : new Greeting.TurnedAway(Refusal.UNAUTHENTICATED, "the first request must be a hello");

@@ -21,8 +21,8 @@ final class Dialect {
     private final Codec<Reply> replies;
 
     private Dialect(Format format) {
-        requests = Codec.of(Request.class, format);
-        replies = Codec.of(Reply.class, format);
+        requests = Request.CODECS.in(format);
+        replies = Reply.CODECS.in(format);
     }
 
     /** For a client that names that {@link Format} in its hello. One that is not served must still be able to read why. */
@@ -36,9 +36,6 @@ final class Dialect {
         if (wireVersion < Format.OLDEST_CLIENT.number())
             return Optional.of("this node runs Tidetable %s, which serves no client older than %s: upgrade the client"
                     .formatted(Release.CURRENT, Release.OLDEST_CLIENT));
-        if (wireVersion > Format.CURRENT.number())
-            return Optional.of("this node runs Tidetable %s, and the client is newer: upgrade the nodes first"
-                    .formatted(Release.CURRENT));
         return Optional.empty();
     }
 

@@ -166,8 +166,12 @@ class ClientPortTest {
     }
 
     @Test
-    void aClientThatIsTooNewIsToldToUpgradeTheNodes() throws IOException {
-        assertRefused(connect().call(new Request.Hello(1, 99, "", "")), Refusal.INVALID, "upgrade the nodes");
+    void aNewerClientIsToldWhichFormatToUseAndIsThenServed() throws IOException {
+        RawClient newer = connect();
+        assertThat(newer.call(new Request.Hello(0, 99, "", "")))
+                .isEqualTo(new Reply.OlderNode(0, Format.CURRENT.number()));
+        assertThat(newer.receive()).isInstanceOf(Reply.Clock.class);
+        assertThat(newer.call(read(1))).isEqualTo(new Reply.Done(1));
     }
 
     @ParameterizedTest

@@ -75,6 +75,10 @@ public final class Operator {
         connections.call(clients.anyServer(), id -> new AdminRequest.Retire(id, node.name), _ -> {});
     }
 
+    public void finalizeUpgrade() {
+        connections.call(clients.anyServer(), AdminRequest.FinalizeUpgrade::new, _ -> {});
+    }
+
     public void acceptReplay() {
         connections.call(clients.anyServer(), AdminRequest.AcceptReplay::new, _ -> {});
     }

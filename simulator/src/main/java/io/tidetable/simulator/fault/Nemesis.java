@@ -72,6 +72,7 @@ public final class Nemesis implements Watcher {
         } else {
             // Three old disks look just like a cluster that stopped earlier, so they stay within the promise.
             kinds.addAll(disks.subtle());
+            kinds.addAll(new Upgrades(world, state, losses, operator).all());
             kinds.add(new Fault("removal of a drained node", (victim, _) -> {
                 // A drain takes longer than a fault lasts, so it goes on until the healing.
                 active.add(new Removal(world, state, operator, disks, victim).begin());

@@ -161,7 +161,8 @@ public final class Incarnation {
                 world.servers.get(index).weight,
                 "rack" + index % Math.max(3, setup.nodes() - setup.partitions() % 4),
                 new NodeConfig.Founding(setup.partitions(), setup.intervalMillis(), world.software.founding()),
-                world.tuning);
+                world.tuning,
+                world.servers.get(index).build);
     }
 
     private static Storage open(Server server, Mount mount, ProtocolThread protocol, SideThreads side) {

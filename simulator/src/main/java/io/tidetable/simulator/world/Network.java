@@ -125,7 +125,10 @@ public final class Network {
 
     /** What the receiver gets. */
     Envelope launch(Server from, Server to, Envelope envelope) {
-        for (Watcher watcher : world.watchers) watcher.sent(from, to, envelope.message());
+        for (Watcher watcher : world.watchers) {
+            watcher.sent(from, to, envelope.message());
+            watcher.sentIn(from, envelope.format());
+        }
         if (from.equals(to)) return envelope;
         return world.setup.encoded() ? Envelope.CODEC.decode(Envelope.CODEC.encode(envelope)) : envelope;
     }

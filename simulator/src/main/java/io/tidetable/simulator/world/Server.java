@@ -9,6 +9,7 @@ import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.disk.Mount;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.upgrade.Build;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,9 @@ public final class Server {
     public final DamageLog damage = new DamageLog();
     /** Counts from its next incarnation. */
     public double weight = 1;
+
+    /** The release that is installed. Change it only while the process is not running. */
+    public Build build = Build.THIS;
 
     /** If there are any, they replace the founders as its seeds. */
     public List<String> ownSeeds = List.of();

@@ -1,10 +1,13 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.core.message.Message;
+import io.tidetable.wire.codec.Format;
 
 /** Sees what no client can. Invariants use it to judge, and faults to aim. */
 public interface Watcher {
     default void sent(Server from, Server to, Message message) {}
+
+    default void sentIn(Server from, Format format) {}
 
     default void received(Server to, Message message) {}
 

@@ -6,6 +6,7 @@ import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.storage.io.Disk;
 import io.tidetable.storage.io.Frame;
 import io.tidetable.storage.io.Tasks;
+import io.tidetable.wire.codec.Format;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ public final class ClusterIdFile implements ClusterIdStore {
     private final Tasks tasks;
     private final SetAside aside;
     private volatile long cluster;
+    private Format required = Format.FIRST_ROLLING;
     private long secret;
     private long firstBlockBytes;
 
@@ -88,6 +90,19 @@ public final class ClusterIdFile implements ClusterIdStore {
             throw new UncheckedIOException(e);
         }
         cluster = id;
+    }
+
+    @Override
+    public void require(Format format) {
+        if (!format.isAfter(required)) return;
+        try (Disk.File mark = disk.open(FormatMark.name(format))) {
+            mark.sync();
+            disk.syncFolder();
+        } catch (IOException e) {
+            tasks.fail(e);
+            throw new UncheckedIOException(e);
+        }
+        required = format;
     }
 
     /** Writes the file anew if it is no longer what it was. Returns whether it had to. */

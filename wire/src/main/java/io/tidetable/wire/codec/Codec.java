@@ -16,19 +16,27 @@ public final class Codec<T> {
     private final Class<T> type;
     private final Form form;
 
-    private Codec(Class<T> type, Format format) {
+    private Codec(Class<T> type, Edition edition) {
         this.type = type;
-        this.form = Form.of(type, format).erased();
+        this.form = Form.of(type, edition).erased();
     }
 
-    /** Slow to make and safe to share: keep it in a constant. */
+    /**
+     * For bytes that do not name their format, and so must be the same in every release. Its writer refuses what a later format
+     * has added to the type. Slow to make and safe to share: keep it in a constant.
+     */
     public static <T> Codec<T> of(Class<T> type) {
-        return of(type, Format.CURRENT);
+        return exact(type, Format.FIRST_ROLLING);
     }
 
-    /** The form that a release of that format reads and writes. */
+    /** The form that a release of that format reads and writes. Its writer drops the components that were added since. */
     public static <T> Codec<T> of(Class<T> type, Format format) {
-        return new Codec<>(type, format);
+        return new Codec<>(type, new Edition(format, true));
+    }
+
+    /** The same form. Writing or sizing a value that the format cannot hold throws {@link NewerFormatException}. */
+    public static <T> Codec<T> exact(Class<T> type, Format format) {
+        return new Codec<>(type, new Edition(format, false));
     }
 
     /** What tells a record from the others of its sealed interface. */

@@ -1,11 +1,14 @@
 package io.tidetable.wire.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -60,9 +63,48 @@ final class Containers {
         }
     }
 
-    record OfEnum(Object[] constants) {
+    /** A component that the format lacks. It takes no bytes, so its value must be the one that a reader will assume. */
+    record OnlyZero(String name, Format since, Format format, Form whole, Object zero) {
+        void write(ByteBuf out, Object value) {
+            if (!Objects.deepEquals(value, zero) && !bytes(value).equals(bytes(zero)))
+                throw new NewerFormatException(name, since, format);
+        }
+
+        Object read(ByteBuf in) {
+            return zero;
+        }
+
+        int size(Object value) {
+            write(Unpooled.EMPTY_BUFFER, value);
+            return 0;
+        }
+
+        /** Records that hold arrays are not equal to their like. */
+        private ByteBuf bytes(Object value) {
+            ByteBuf out = Unpooled.wrappedBuffer(new byte[whole.size(value)]).clear();
+            whole.write(out, value);
+            return out;
+        }
+    }
+
+    /** @param known how many of the constants the format has */
+    record OfEnum(Object[] constants, List<Field> fields, int known, Edition edition) {
+        static OfEnum of(Class<?> type, Edition edition) throws NoSuchFieldException {
+            List<Field> fields = new ArrayList<>();
+            for (Object constant : type.getEnumConstants()) fields.add(type.getField(((Enum<?>) constant).name()));
+            long known = fields.stream()
+                    .takeWhile(field -> edition.lacks(field).isEmpty())
+                    .count();
+            return new OfEnum(type.getEnumConstants(), fields, (int) known, edition);
+        }
+
         void write(ByteBuf out, Object constant) {
-            out.writeByte(((Enum<?>) constant).ordinal());
+            out.writeByte(ordinal((Enum<?>) constant));
+        }
+
+        private int ordinal(Enum<?> constant) {
+            if (constant.ordinal() >= known) edition.require(fields.get(constant.ordinal()), constant.name());
+            return constant.ordinal();
         }
 
         Object read(ByteBuf in) {
@@ -70,6 +112,7 @@ final class Containers {
         }
 
         int size(Object constant) {
+            var unused = ordinal((Enum<?>) constant);
             return 1;
         }
     }
@@ -77,13 +120,13 @@ final class Containers {
     /** A record's form is made at its first use, so that a short-lived client pays only for the messages that it sends. */
     static final class OfSealed {
         private final Class<?> type;
-        private final Format format;
+        private final Edition edition;
         private final Class<?>[] leaves;
         private final short[] tags;
         private final @Nullable Form[] forms;
 
-        OfSealed(Class<?> type, Format format) {
-            this.format = format;
+        OfSealed(Class<?> type, Edition edition) {
+            this.edition = edition;
             this.type = type;
             leaves = leaves(type).distinct().toArray(Class<?>[]::new);
             forms = new Form[leaves.length];
@@ -109,7 +152,9 @@ final class Containers {
         Object read(ByteBuf in) {
             short tag = in.readShort();
             for (int leaf = 0; leaf < tags.length; leaf++) {
-                if (tags[leaf] == tag) return form(leaf).read(in);
+                if (tags[leaf] == tag
+                        && (forms[leaf] != null || edition.lacks(leaves[leaf]).isEmpty()))
+                    return form(leaf).read(in);
             }
             throw new MalformedException("unknown kind of " + type.getSimpleName() + ": " + tag);
         }
@@ -127,7 +172,9 @@ final class Containers {
         /** Forms are immutable, so a race only makes one twice. */
         private Form form(int leaf) {
             Form form = forms[leaf];
-            if (form == null) forms[leaf] = form = Form.of(leaves[leaf], format).erased();
+            if (form != null) return form;
+            edition.require(leaves[leaf], leaves[leaf].getSimpleName());
+            forms[leaf] = form = Form.of(leaves[leaf], edition).erased();
             return form;
         }
     }

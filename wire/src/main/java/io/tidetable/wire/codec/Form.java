@@ -12,6 +12,7 @@ import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * How one Java type is written, read and sized; see {@link Codec} for the format. A record's form is put together from
@@ -24,12 +25,12 @@ import java.util.Map;
 record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
-    static Form of(Type type, Format format) {
+    static Form of(Type type, Edition edition) {
         try {
             if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
                 return ofObject(
                         new Containers.OfList(
-                                of(list.getActualTypeArguments()[0], format).erased()),
+                                of(list.getActualTypeArguments()[0], edition).erased()),
                         List.class);
             }
             if (type instanceof ParameterizedType map && map.getRawType() == Map.class) {
@@ -37,13 +38,13 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
                     throw new IllegalArgumentException(type + " needs strings as keys");
                 return ofObject(
                         new Containers.OfMap(
-                                of(map.getActualTypeArguments()[1], format).erased()),
+                                of(map.getActualTypeArguments()[1], edition).erased()),
                         Map.class);
             }
             Class<?> raw = (Class<?>) type;
-            if (raw.isEnum()) return ofObject(new Containers.OfEnum(raw.getEnumConstants()), raw);
-            if (raw.isRecord()) return ofRecord(raw, format);
-            if (raw.isSealed()) return ofObject(new Containers.OfSealed(raw, format), raw);
+            if (raw.isEnum()) return ofObject(Containers.OfEnum.of(raw, edition), raw);
+            if (raw.isRecord()) return ofRecord(raw, edition);
+            if (raw.isSealed()) return ofObject(new Containers.OfSealed(raw, edition), raw);
             return ofScalar(MethodType.methodType(raw).unwrap().returnType()).as(raw);
         } catch (ReflectiveOperationException | ClassCastException e) {
             throw new IllegalArgumentException("no binary form for " + type, e);
@@ -69,7 +70,7 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
                 .as(type);
     }
 
-    private static Form ofRecord(Class<?> type, Format format) throws ReflectiveOperationException {
+    private static Form ofRecord(Class<?> type, Edition edition) throws ReflectiveOperationException {
         RecordComponent[] components = type.getRecordComponents();
         MethodHandle sum =
                 LOOKUP.findStatic(Math.class, "addExact", MethodType.methodType(int.class, int.class, int.class));
@@ -78,12 +79,14 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
         MethodHandle[] readers = new MethodHandle[components.length];
         // A fold runs its new part first, so the last component is folded in first.
         for (int i = components.length - 1; i >= 0; i--) {
-            Since since = components[i].getAnnotation(Since.class);
-            if (since != null && since.value().compareTo(format) > 0) {
+            Optional<Format> since = edition.lacks(components[i]);
+            if (since.isPresent()) {
                 readers[i] = absent(components[i].getType());
-                continue;
+                if (edition.lossy()) continue;
             }
-            Form part = of(components[i].getGenericType(), format);
+            Form part = since.isPresent()
+                    ? onlyZero(components[i], since.get(), edition.format())
+                    : of(components[i].getGenericType(), edition.within(components[i]));
             var accessor = components[i].getAccessor();
             accessor.setAccessible(true);
             MethodHandle getter = LOOKUP.unreflect(accessor);
@@ -91,7 +94,7 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
             MethodHandle both =
                     MethodHandles.filterArguments(sum, 0, MethodHandles.filterArguments(part.sizer, 0, getter), sizer);
             sizer = MethodHandles.permuteArguments(both, sizer.type(), 0, 0);
-            readers[i] = part.reader;
+            if (since.isEmpty()) readers[i] = part.reader;
         }
         // Filters run from left to right.
         MethodHandle reader = MethodHandles.filterArguments(LOOKUP.unreflectConstructor(canonical(type)), 0, readers);
@@ -113,6 +116,15 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
     /** The reader of a component that the format lacks. */
     private static MethodHandle absent(Class<?> type) throws ReflectiveOperationException {
         return MethodHandles.dropArguments(MethodHandles.constant(type, zero(type)), 0, ByteBuf.class);
+    }
+
+    private static Form onlyZero(RecordComponent component, Format since, Format format)
+            throws ReflectiveOperationException {
+        String name = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
+        Form whole = of(component.getGenericType(), new Edition(Format.NEXT, false));
+        return ofObject(
+                new Containers.OnlyZero(name, since, format, whole.erased(), zero(component.getType())),
+                component.getType());
     }
 
     private static Object zero(Class<?> type) throws ReflectiveOperationException {

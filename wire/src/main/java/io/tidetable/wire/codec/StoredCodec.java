@@ -4,9 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The binary form of a record that outlives the release which wrote it. It is read in the format that it names.
@@ -21,18 +19,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StoredCodec<T> {
     private static final byte NUMBERED = (byte) 0xff;
     private static final int HEAD_BYTES = 2;
+    private static final Set<Format> WRITTEN = EnumSet.range(Format.OLDEST_CLIENT, Format.CURRENT);
 
     private final Class<T> type;
+    private final Codecs<T> codecs;
 
-    /** The formats that it may write beside the current one, oldest first. */
-    private final Set<Format> earlier;
-
-    private final Map<Format, Codec<T>> codecs = new ConcurrentHashMap<>();
-
-    private StoredCodec(Class<T> type, Format oldestWritten) {
+    private StoredCodec(Class<T> type) {
         this.type = type;
-        earlier = EnumSet.range(oldestWritten, Format.CURRENT);
-        earlier.remove(Format.CURRENT);
+        codecs = Codecs.lossy(type);
     }
 
     /**
@@ -40,12 +34,7 @@ public final class StoredCodec<T> {
      * nodes serve can read it, unless it uses a component which that client lacks. Safe to share: keep it in a constant.
      */
     public static <T> StoredCodec<T> of(Class<T> type) {
-        return new StoredCodec<>(type, Format.OLDEST_CLIENT);
-    }
-
-    /** For a node's own files. It always writes the current format, so that a node of an earlier release refuses them. */
-    public static <T> StoredCodec<T> forNodes(Class<T> type) {
-        return new StoredCodec<>(type, Format.CURRENT);
+        return new StoredCodec<>(type);
     }
 
     /** Where the record's first component starts. It is 0 in bytes that name no format. */
@@ -53,42 +42,50 @@ public final class StoredCodec<T> {
         return bytes.length >= HEAD_BYTES && bytes[0] == NUMBERED ? HEAD_BYTES : 0;
     }
 
+    /** The number of the format that the bytes are in. */
+    public static int formatNumber(byte[] bytes) {
+        return headBytes(bytes) == 0 ? Format.OLDEST.number() : Byte.toUnsignedInt(bytes[1]);
+    }
+
+    /** For a layout that is written by hand: names the format at the start of those bytes, and returns them. */
+    public static byte[] headed(Format format, byte[] bytes) {
+        bytes[0] = NUMBERED;
+        bytes[1] = (byte) format.number();
+        return bytes;
+    }
+
     public byte[] encode(T value) {
         Format format = oldestHolding(value);
-        Codec<T> codec = codec(format);
-        ByteBuf out =
-                Unpooled.wrappedBuffer(new byte[HEAD_BYTES + codec.size(value)]).clear();
-        codec.write(out.writeByte(NUMBERED).writeByte(format.number()), value);
+        return encode(format, codecs.in(format), value);
+    }
+
+    static <T> byte[] encode(Format format, Codec<T> codec, T value) {
+        ByteBuf out = Unpooled.wrappedBuffer(headed(format, new byte[HEAD_BYTES + codec.size(value)]));
+        codec.write(out.writerIndex(HEAD_BYTES), value);
         return out.array();
     }
 
     private Format oldestHolding(T value) {
-        for (Format format : earlier) if (holds(codec(format), value)) return format;
+        for (Format format : WRITTEN) if (format == Format.CURRENT || holds(format, value)) return format;
         return Format.CURRENT;
     }
 
     /** Whether that form leaves no component out, or only ones that have their zero values. */
-    private boolean holds(Codec<T> older, T value) {
-        Codec<T> current = codec(Format.CURRENT);
-        return older.size(value) == current.size(value)
-                || Arrays.equals(current.encode(older.decode(older.encode(value))), current.encode(value));
-    }
-
-    private Codec<T> codec(Format format) {
-        return codecs.computeIfAbsent(format, each -> Codec.of(type, each));
+    private boolean holds(Format format, T value) {
+        Codec<T> older = codecs.in(format);
+        Codec<T> current = codecs.in(Format.CURRENT);
+        return codecs.objection(format, value).isEmpty()
+                && (older.size(value) == current.size(value)
+                        || Arrays.equals(current.encode(older.decode(older.encode(value))), current.encode(value)));
     }
 
     /** @throws MalformedException if the bytes are not a {@code T}, or a later release wrote them */
     public T decode(byte[] bytes) {
-        int head = headBytes(bytes);
-        Format format = head == 0 ? Format.OLDEST : formatNumbered(Byte.toUnsignedInt(bytes[1]));
-        return codec(format).readAll(Unpooled.wrappedBuffer(bytes).skipBytes(head));
+        return decode(type, codecs, bytes);
     }
 
-    private Format formatNumbered(int number) {
-        return Format.numbered(number)
-                .orElseThrow(() -> new MalformedException(
-                        "a later release stored this %s in format %d, and this release reads up to format %d"
-                                .formatted(type.getSimpleName(), number, Format.CURRENT.number())));
+    static <T> T decode(Class<T> type, Codecs<T> codecs, byte[] bytes) {
+        return codecs.in(Format.of(formatNumber(bytes), type))
+                .readAll(Unpooled.wrappedBuffer(bytes).skipBytes(headBytes(bytes)));
     }
 }

@@ -280,6 +280,11 @@ public final class ClientAdmin implements Admin {
         change(AdminRequest.AcceptClock::new, dispatcher.options().timeout());
     }
 
+    @Override
+    public void finalizeUpgrade() {
+        change(AdminRequest.FinalizeUpgrade::new, dispatcher.options().timeout());
+    }
+
     /** All tries share one ticket, so one that a link delivers late does nothing. */
     void change(LongFunction<AdminRequest> request, Duration timeout) {
         for (int tickets = 1; ; tickets++) {

@@ -165,6 +165,7 @@ public final class JointStatus {
                 node.owned(),
                 node.inherited(),
                 node.load(),
-                holdsCopies);
+                holdsCopies,
+                node.release());
     }
 }

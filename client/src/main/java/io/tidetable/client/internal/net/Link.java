@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private Reply.@Nullable Refused refusal;
 
     private @Nullable InetAddress reached;
+    private Format format = Format.CURRENT;
     private int turn;
     private boolean checkingName;
     private long nameCheckedNanos = System.nanoTime() - NAME_CHECK_NANOS;
@@ -261,8 +263,12 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        Reply reply = Reply.CODEC.read(frame);
+        Reply reply = Reply.CODECS.in(format).read(frame);
         answered = true;
+        if (reply instanceof Reply.OlderNode older) {
+            fallBack(older.format());
+            return;
+        }
         if (reply instanceof Reply.Clock clock) nodeClock.heard(clock.nanos(), System.nanoTime());
         if (reply instanceof Reply.Gather gather) {
             packets.gather(nextPacket, gather.wanted() && !failed());
@@ -298,6 +304,14 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         } else fail(describe(cause));
     }
 
+    /** During an upgrade, the nodes are clients of the previous release's nodes. */
+    private void fallBack(int nodesFormat) {
+        if (nodesFormat >= Format.OLDEST_PEER.number()) format = Format.of(nodesFormat, Reply.class);
+        else
+            onHello(new Reply.Refused(
+                    HELLO_ID, Refusal.INVALID, "this client is too new for " + address + ": upgrade the nodes first"));
+    }
+
     private void onHello(Reply reply) {
         if (reply instanceof Reply.Refused refused) {
             end(refused.message()).forEach(entry -> entry.exchange.onReply(refused));
@@ -328,13 +342,19 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
             namedCluster = true;
             write(new Request.MeantFor(HELLO_ID, view.cluster()));
         }
-        write(entry.exchange.request(entry.id, nodeClock));
+        Request request = entry.exchange.request(entry.id, nodeClock);
+        Optional<String> objection = Request.CODECS.objection(format, request);
+        if (objection.isEmpty()) write(request);
+        else {
+            pending.remove(entry.id);
+            loop.execute(() -> entry.exchange.onReply(new Reply.Refused(entry.id, Refusal.INVALID, objection.get())));
+        }
     }
 
     private void write(Request request) {
         ByteBuf buffer = buffer();
         int start = buffer.writerIndex();
-        Request.CODEC.write(buffer.writeInt(0), request);
+        Request.CODECS.in(format).write(buffer.writeInt(0), request);
         buffer.setInt(start, buffer.writerIndex() - start - Integer.BYTES);
         // Large requests get a buffer each, rather than one that is copied as it grows.
         if (buffer.readableBytes() > 1 << 16) flush();

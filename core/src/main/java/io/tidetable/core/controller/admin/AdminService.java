@@ -160,6 +160,7 @@ public final class AdminService {
             case AdminRequest.HandOver handOver -> drains.handOver(call, handOver);
             case AdminRequest.Purge purge -> purges.purge(call, purge);
             case AdminRequest.RecordErasure record -> purges.record(call, record);
+            case AdminRequest.FinalizeUpgrade _ -> Finalizing.decide(call, context);
             case AdminRequest.AcceptClock _ -> {
                 coordinator.acceptClock();
                 call.done();

@@ -127,14 +127,15 @@ public final class StatusReporter {
                 tally.hotKeys,
                 tally.counters(),
                 view,
-                Release.CURRENT,
+                context.config().build().release(),
                 problems.stream().map(Problem::code).toList(),
                 nodes.stream()
                         .mapToLong(node -> node.load().keysKnownSinceMillis())
                         .max()
                         .orElse(0),
                 jobs(state, true, partitions.recovering() > 0 || !fresh),
-                healthy && level);
+                healthy && level,
+                Finalizing.status(state, controlLog.voters()));
     }
 
     /** What is wrong with the number of nodes, and with the voters. */
@@ -199,7 +200,8 @@ public final class StatusReporter {
                 problems.stream().map(Problem::code).toList(),
                 0,
                 jobs(state, false, true),
-                false);
+                false,
+                Finalizing.status(state, voters));
     }
 
     /** The members, and then the nodes that have left. */
@@ -225,12 +227,23 @@ public final class StatusReporter {
                     owned,
                     inherited,
                     load.apply(member.peer()),
-                    holdsCopies));
+                    holdsCopies,
+                    member.build().release()));
         }
         for (Peer peer : state.nodes().absent()) {
             String condition = state.retired().contains(peer.name()) ? "retired" : "down";
             nodes.add(new Status.NodeStatus(
-                    peer.name(), peer.address(), condition, voters.contains(peer.name()), "", 0, 0, 0, NO_LOAD, false));
+                    peer.name(),
+                    peer.address(),
+                    condition,
+                    voters.contains(peer.name()),
+                    "",
+                    0,
+                    0,
+                    0,
+                    NO_LOAD,
+                    false,
+                    ""));
         }
         return nodes;
     }

@@ -109,7 +109,8 @@ public final class LeaderContext {
                 .send(
                         to,
                         TrafficClass.PROMPT,
-                        new Envelope(message instanceof ToExecutor ? state.routingVersion() : 0, message));
+                        new Envelope(
+                                state.format(), message instanceof ToExecutor ? state.routingVersion() : 0, message));
     }
 
     /** The decision that removes a member. The controller cannot remove its own node, and hands over the lead instead. */

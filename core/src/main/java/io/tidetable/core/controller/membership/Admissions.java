@@ -81,6 +81,13 @@ public final class Admissions {
                     new ToMember.Barred(peer.incarnation(), Membership.foreignDisk(join.cluster(), state.cluster())));
             return;
         }
+        if (!join.member().build().writes(state.format())) {
+            context.sendDiscovery(
+                    peer.address(),
+                    new ToMember.Barred(
+                            peer.incarnation(), join.member().build().misfit(state.format())));
+            return;
+        }
         retire(join.retiring());
         retire(context.ports().controlLog().retired());
         noteSuccessor(peer);
@@ -140,6 +147,7 @@ public final class Admissions {
             Member member = join.member();
             if (state.member(member.name()) != null
                     || state.nodes().wasRemoved(member.peer())
+                    || !member.build().writes(state.format())
                     || retiring.contains(member.name())) continue;
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));

@@ -26,6 +26,10 @@ public sealed interface Decision {
     @Tag(0x39fb)
     record Takeover(Peer controller) implements Disruptive {}
 
+    /** Raises the active format. No epoch mixes formats, and a node hears of this before any message that follows from it. */
+    @Tag(0x5e02)
+    record Finalize(int format) implements Disruptive {}
+
     /** Uses up the next epoch's number. */
     @Tag(0x3310)
     record Abort() implements Disruptive {}

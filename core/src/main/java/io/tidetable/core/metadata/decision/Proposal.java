@@ -1,12 +1,12 @@
 package io.tidetable.core.metadata.decision;
 
-import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.codec.NodeCodec;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A record of the control log. It takes effect only on the state of the version that it was made for. */
 public record Proposal(long baseVersion, long nonce, List<Decision> decisions) {
-    public static final StoredCodec<Proposal> CODEC = StoredCodec.forNodes(Proposal.class);
+    public static final NodeCodec<Proposal> CODEC = NodeCodec.of(Proposal.class);
 
     /** The input of its commit. It has one at most. */
     public List<Decision.Consumed> input() {

@@ -146,7 +146,7 @@ public final class LogCopies {
                 append(term, entry);
             }
         });
-        write(accepted.toRecord(), from, 0, new ToLog.Synced(refused));
+        write(accepted.toRecord(state.format()), from, 0, new ToLog.Synced(refused));
     }
 
     private void start(Peer from, byte[] record) {
@@ -159,7 +159,7 @@ public final class LogCopies {
                 .toList();
         accepted.forEach(this::begin);
         write(
-                accepted.size() == tails.size() ? record : EncodedTails.write(accepted),
+                accepted.size() == tails.size() ? record : EncodedTails.write(state.format(), accepted),
                 from,
                 0,
                 new ToLog.Started(ready));
@@ -201,7 +201,8 @@ public final class LogCopies {
             (segment == null ? lacking : held).add(takeover);
             if (segment != null) tails.add(segment.uncommitted(state.wholeEpoch()));
         }
-        context.send(from, TrafficClass.PROMPT, new ToLog.Fenced(held, EncodedTails.write(tails), lacking));
+        context.send(
+                from, TrafficClass.PROMPT, new ToLog.Fenced(held, EncodedTails.write(state.format(), tails), lacking));
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -225,11 +226,13 @@ public final class LogCopies {
     /** Replaces the journal with what it should hold. */
     public void snapshot() {
         List<byte[]> records = new ArrayList<>();
-        records.add(EncodedTails.write(segments.values().stream()
-                .map(segment -> segment.uncommitted(state.wholeEpoch()))
-                .toList()));
+        records.add(EncodedTails.write(
+                state.format(),
+                segments.values().stream()
+                        .map(segment -> segment.uncommitted(state.wholeEpoch()))
+                        .toList()));
         unsorted.forEach(append -> records.add(append.record()));
-        gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Summary(records)));
+        gate.snapshot(JournalRecord.CODEC.encode(state.format(), new JournalRecord.Summary(records)));
     }
 
     /** Leaves no committed update in the journal's files. */

@@ -4,6 +4,8 @@ import io.tidetable.core.message.FlatEntry;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.BigEndian;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.StoredCodec;
 import io.tidetable.wire.codec.Varint;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +13,8 @@ import java.util.List;
 /** A {@link JournalRecord.Entries} in the making, as bytes, so that an entry can join several for the price of a copy. */
 public final class EncodedEntries {
     /** The record's format and tag, and a count of zero in one byte. */
-    private static final byte[] EMPTY = JournalRecord.CODEC.encode(new JournalRecord.Entries(List.of()));
+    private static final byte[] EMPTY =
+            JournalRecord.CODEC.encode(Format.FIRST_ROLLING, new JournalRecord.Entries(List.of()));
 
     /** A buffer that large updates have grown beyond this is not kept. */
     private static final int KEPT_BYTES = 256 << 10;
@@ -24,7 +27,7 @@ public final class EncodedEntries {
     private int used;
     private int count;
 
-    /** Reads a record of the current format in place. */
+    /** Reads a record in place. */
     public static void forEach(byte[] record, Visitor visitor) {
         var in = new PackedReader(record, EMPTY.length - 1, record.length);
         var entry = new FlatEntry();
@@ -46,10 +49,10 @@ public final class EncodedEntries {
         count++;
     }
 
-    public byte[] toRecord() {
+    public byte[] toRecord(Format active) {
         int headBytes = EMPTY.length - 1;
         byte[] record = Arrays.copyOf(EMPTY, headBytes + Varint.varintSize(count) + used);
         System.arraycopy(bytes, 0, record, Packed.putVarint(record, headBytes, count), used);
-        return record;
+        return StoredCodec.headed(active, record);
     }
 }

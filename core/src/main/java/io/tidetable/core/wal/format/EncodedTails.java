@@ -5,13 +5,15 @@ import io.tidetable.core.message.Tail;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.BigEndian;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.StoredCodec;
 import io.tidetable.wire.codec.Varint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Writes and reads a {@link JournalRecord.Segments} of the current format, and leaves its entries encoded. A failover waits while
+ * Writes and reads a {@link JournalRecord.Segments}, and leaves its entries encoded. A failover waits while
  * an epoch's worth of them passes from the followers to the new owners and on to the new replica sets.
  *
  * <pre>
@@ -21,7 +23,8 @@ import java.util.List;
  */
 public final class EncodedTails {
     /** The record's format and tag, and a count of zero in one byte. */
-    private static final byte[] EMPTY = JournalRecord.CODEC.encode(new JournalRecord.Segments(List.of()));
+    private static final byte[] EMPTY =
+            JournalRecord.CODEC.encode(Format.FIRST_ROLLING, new JournalRecord.Segments(List.of()));
 
     private static final int HEAD_BYTES = EMPTY.length - 1;
     private static final int TERM = Integer.BYTES;
@@ -30,7 +33,7 @@ public final class EncodedTails {
 
     private EncodedTails() {}
 
-    public static byte[] write(List<Tail> tails) {
+    public static byte[] write(Format active, List<Tail> tails) {
         int size = HEAD_BYTES + Varint.varintSize(tails.size());
         for (Tail tail : tails)
             size += COUNT
@@ -47,7 +50,7 @@ public final class EncodedTails {
                             record,
                             Packed.putVarint(record, at + COUNT, tail.entries().size()));
         }
-        return record;
+        return StoredCodec.headed(active, record);
     }
 
     public static List<Tail> read(byte[] record) {

@@ -2,13 +2,13 @@ package io.tidetable.core.wal.format;
 
 import io.tidetable.core.message.Tail;
 import io.tidetable.core.message.ToLog;
-import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.codec.NodeCodec;
 import io.tidetable.wire.codec.Tag;
 import java.util.List;
 
 /** What a member of replica sets writes to its journal. */
 public sealed interface JournalRecord {
-    StoredCodec<JournalRecord> CODEC = StoredCodec.forNodes(JournalRecord.class);
+    NodeCodec<JournalRecord> CODEC = NodeCodec.of(JournalRecord.class);
 
     /** New segments. */
     @Tag(0xabc0)

@@ -6,6 +6,7 @@ import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Format;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,8 @@ class EncodedEntriesTest {
                 gathered.add(
                         7, new FlatEntry().open(codec.encode(entries.getLast().entry()), 0));
             }
-            assertThat(gathered.toRecord()).isEqualTo(JournalRecord.CODEC.encode(new JournalRecord.Entries(entries)));
+            assertThat(gathered.toRecord(Format.CURRENT))
+                    .isEqualTo(JournalRecord.CODEC.encode(Format.CURRENT, new JournalRecord.Entries(entries)));
         }
     }
 }

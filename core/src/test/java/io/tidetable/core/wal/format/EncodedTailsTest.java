@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.message.Tail;
+import io.tidetable.wire.codec.Format;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,10 +16,10 @@ class EncodedTailsTest {
     void theRecordIsWhatTheCodecWouldMakeAndReadsBack(int count) {
         List<Tail> tails =
                 IntStream.range(0, count).mapToObj(EncodedTailsTest::tail).toList();
-        byte[] record = JournalRecord.CODEC.encode(new JournalRecord.Segments(tails));
+        byte[] record = JournalRecord.CODEC.encode(Format.CURRENT, new JournalRecord.Segments(tails));
 
-        assertThat(EncodedTails.write(tails)).isEqualTo(record);
-        assertThat(JournalRecord.CODEC.encode(new JournalRecord.Segments(EncodedTails.read(record))))
+        assertThat(EncodedTails.write(Format.CURRENT, tails)).isEqualTo(record);
+        assertThat(JournalRecord.CODEC.encode(Format.CURRENT, new JournalRecord.Segments(EncodedTails.read(record))))
                 .isEqualTo(record);
     }
 
