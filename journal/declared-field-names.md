@@ -34,7 +34,7 @@ A packed event does not say which fields were given. So with both names, the fir
 
 ## Clusters and clients of 0.8.0
 
-- A field that 0.8.0 dropped has no answer, so it keeps 0.8.0's protection until a deploy gives one: it counts as replaced by each field that was added later, and `missing` still denies those pairs and no others. The first design stored the pairs, and asked about such fields whenever a source gained a field. That also hit every cluster whose default job had been exchanged before any input, and left that job's fields without protection meanwhile.
+- A field that 0.8.0 dropped has no answer, so it keeps 0.8.0's protection until a deploy gives one: it counts as replaced by each field that was added later, [or earlier if a deploy added it](bugs/fields-newer-name-dropped-before-upgrade.md), and `missing` still denies those pairs and no others. The first design stored the pairs, and asked about such fields whenever a source gained a field. That also hit every cluster whose default job had been exchanged before any input, and left that job's fields without protection meanwhile.
 - A partition's history is frozen. It excuses a field only beside the very names that the field had outlasted there. Counting the whole field as optional would have left it without protection, and without the alarm that it had.
 - A client of 0.8.0 checks only the pairs that it guesses, so the node trusts it only for a field that was added after the dropped one. A newer client lists the pairs that it has checked.
 

@@ -1,12 +1,14 @@
-# A newer name that 0.8.0 dropped is unprotected after the upgrade
+# A newer name that 0.8.0 dropped was unprotected after the upgrade
 
-**Open.** A job read `cents` and `amount` side by side, and a deploy under 0.8.0 dropped `amount`, the newer one. An event with only `amount` is applied with 0 cents, until a deploy says what has become of that name. Kafka records become dead letters instead. Deploys of this release cannot get into that state.
+A job read `cents` and `amount` side by side, and a deploy under 0.8.0 dropped `amount`, the newer one. An event with only `amount` was applied with 0 cents.
 
-**Why it stays.** 0.8.0 left the same catalog for a job that added an unrelated field and dropped it again. Its senders may rightly go on sending that field, and leave out an optional one.
+**Cause.** 0.8.0 left the same catalog for a job that added an unrelated field and dropped it again. Its senders may rightly go on sending that field, and leave out an optional one.
 
 | option | verdict |
 | --- | --- |
-| Refuse each event that has an unanswered dropped field and lacks any other. | It ends the bug, but refuses those sound events from the moment of the upgrade. The answer can only be deployed afterwards, and a sender may discard what is refused. A Kafka record is kept as a letter, so the same rule is safe there. |
+| Leave it, with an upgrade step. | That was the first choice, since the next option also refuses sound events. But it left a silent wrong answer. |
+| **Refuse an event that has such a field and lacks any other, until a deploy says what became of the field.** | Chosen. The refusal names both answers, and senders can stop sending the field before the upgrade. |
 | Refuse only if the two fields have the same type. | That is a guess, and most fields are strings or integers. |
+| Do the same for two fields with which the source began. | Rejected. Dropping an original field while senders go on sending it is the commonest change of all, and 0.8.0's manual allows it. No deploy ever suggested that those two were one field. Deploys of this release must say so either way. |
 
-**Test.** `OutdatedBatchesTest.expectedToFailSoItIsIfAnEarlierReleaseDroppedTheNewerName`.
+**Test.** `OutdatedBatchesTest.soItIsIfAnEarlierReleaseDroppedTheNewerName`.

@@ -1,7 +1,6 @@
 package io.tidetable.core.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -97,13 +96,15 @@ class OutdatedBatchesTest {
                 .isPresent();
     }
 
-    /** Release 0.8.0 left the same catalog for a dropped field that is unrelated, whose senders must not be refused. */
+    /** Release 0.8.0 did not record whether the dropped field was another name of one that remains. */
     @Test
-    void expectedToFailSoItIsIfAnEarlierReleaseDroppedTheNewerName() {
+    void soItIsIfAnEarlierReleaseDroppedTheNewerName() {
         Catalog back = DroppedFields.noted(RELEASED, "plays", Set.of("old", "optional"));
-        assertThatThrownBy(() ->
-                        assertThat(refusal(back, packing(3, List.of(2)), NEW)).isPresent())
-                .isInstanceOf(AssertionError.class);
+        assertThat(refusal(back, packing(3, List.of(2)), NEW)).isPresent();
+        assertThat(refusal(back, packing(3, List.of(0, 1, 2)), NEW)).isEmpty();
+        assertThat(refusal(back, packing(3, List.of()), OLD, OPTIONAL)).isEmpty();
+        assertThat(refusal(declaring(back, FormerName.ignored("new")), packing(3, List.of(2)), NEW))
+                .isEmpty();
     }
 
     private static Packing packing(int width, List<Integer> named) {

@@ -100,6 +100,20 @@ class PendingErasureTest extends LedgerCluster {
     }
 
     @Test
+    void itAsksAboutATableInWhichAWaitingRecordMakesARow() throws IOException {
+        view("&erin-forgotten", "owls");
+        JsonNode begun = run("erase", "videos", "&erin-forgotten", "--no-wait").json();
+        assertThat(begun.get("kept_in")).isEmpty();
+
+        passTheClock();
+        await().atMost(LONG).until(() -> advance(begun).get("undecided").toString(), "[\"totals\"]"::equals);
+
+        run("erase", "totals", "&erin-forgotten", "--resume", begun.get("erasure"))
+                .json();
+        assertThat(EraseCommandTest.filesWith(cluster.dir(), "erin-forgotten")).isEmpty();
+    }
+
+    @Test
     void itWaitsForTheDeadLetterThatAWaitingRecordBecomes() throws IOException {
         view("%dave-forgotten", "mice", UNPLAYABLE);
         JsonNode begun = run("erase", "videos", "%dave-forgotten", "--no-wait").json();

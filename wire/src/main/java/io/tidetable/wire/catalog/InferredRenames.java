@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Protects a dropped field of which nobody has said what becomes of it: one that a release up to 0.8.0 dropped, or one of a job that
- * was exchanged before it had input. As in 0.8.0, it counts as replaced by each field that was added after it, or brought back.
+ * was exchanged before it had input. It counts as replaced by each other field, since either may be the older name, unless the
+ * source began with both and that field has never been dropped.
  */
 final class InferredRenames {
     private InferredRenames() {}
@@ -25,7 +26,7 @@ final class InferredRenames {
             for (int next = 0; next < fields.size(); next++) {
                 String name = fields.get(next).name();
                 if (!dropped.contains(name)
-                        && (next >= Math.max(old + 1, catalog.firstWidth(source)) || broughtBack.contains(name)))
+                        && (Math.max(old, next) >= catalog.firstWidth(source) || broughtBack.contains(name)))
                     pairs.add(new FormerName(fields.get(old).name(), FormerName.Fate.INFERRED, name));
             }
         }

@@ -66,6 +66,11 @@ public record JointErasure(
             return isOpen() && job < 0;
         }
 
+        /** Whether it shows that some job has followed an output with the keys. */
+        public boolean tellsOfFeed() {
+            return isFollowed() && !equals(folding(erasure));
+        }
+
         private boolean isOpen() {
             return equals(awaited(job));
         }

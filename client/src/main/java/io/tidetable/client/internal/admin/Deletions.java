@@ -100,6 +100,13 @@ final class Deletions {
         return new Done(existed, letters, keptIn(rows, traces), traces.namedLetters(), holders);
     }
 
+    /** The tables that have one of the keys, once all that was acknowledged has committed. */
+    List<String> tablesWith(List<RowKey> named) {
+        session.sync();
+        Set<RowKey> rows = Set.copyOf(named);
+        return keptIn(rows, client.withSnapshot(snapshot -> Traces.find(snapshot, rows, List.of())));
+    }
+
     private List<String> keptIn(Set<RowKey> rows, Traces traces) {
         return Stream.concat(existing(inEveryTable(rows)).stream().map(RowKey::table), traces.tables().stream())
                 .distinct()

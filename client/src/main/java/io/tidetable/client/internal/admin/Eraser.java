@@ -47,6 +47,9 @@ public final class Eraser {
         static final Upstreams NONE = new Upstreams(List.of(), List.of());
     }
 
+    /** @param hasWaitingRecords whether records that are yet to be folded name a key. They may make rows in any table. */
+    record Begun(Erasure erasure, boolean hasWaitingRecords) {}
+
     private final Tidetable client;
     private final Function<Tidetable, Dispatcher> dispatchers;
     private final Dispatcher dispatcher;
@@ -85,7 +88,7 @@ public final class Eraser {
     }
 
     /** @param isHeard whether anybody is told of the letters that are kept. If not, the erasure waits for those. */
-    Erasure erase(List<RowKey> named, Upstreams upstreams, boolean isHeard) {
+    Begun erase(List<RowKey> named, Upstreams upstreams, boolean isHeard) {
         if (named.isEmpty()) throw RefusedException.invalid("an erasure needs at least one key");
         // Without the admin right this fails now, before anything is deleted.
         progress(0);
@@ -108,12 +111,17 @@ public final class Eraser {
             if (holders.isEmpty()) purge(number);
             // Another erasure may have taken the number.
             else while (!record(new ErasureState(number, 0, number, holders), rows)) number = deletions.nextEpoch();
-            return new Erasure(number, done.rows(), done.letters(), done.keptIn(), done.keptLetters(), words(holders));
+            return new Begun(new Erasure(number, done.rows(), done.letters(), done.keptIn(), done.keptLetters(), words(holders)), holders.stream().anyMatch(KeyHolder.WaitingRecords.class::isInstance));
         } catch (RefusedException | OutcomeUnknownException e) {
             // A refusal would say that nothing has changed. That is sure only if the account may not update at all.
             if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
             throw new OutcomeUnknownException("the erasure was cut short, so run it again: " + e.getMessage(), null);
         }
+    }
+
+    List<String> tablesWith(List<RowKey> rows) {
+        Futures.await(client.refresh());
+        return deletions.tablesWith(rows);
     }
 
     public Erasure.Progress progress(long number) {

@@ -43,6 +43,7 @@ import java.util.stream.Stream;
  */
 public final class JointEraser {
     private static final String AWAITED = "a job that does not serve, or whose feeds are paused or behind";
+    private static final String LAST_LOOK = "a last search of the tables, once the waiting records have been folded";
 
     private final JobOutages outages = new JobOutages();
     private final JobOutages stalledFeeds = new JobOutages();
@@ -60,14 +61,17 @@ public final class JointEraser {
 
     public Erasure erase(List<RowKey> named) {
         Futures.await(jobs.main().refresh());
-        if (jobs.directory().jobs().isEmpty() || named.isEmpty())
-            return inMainAlone(eraser(asker).erase(named, Upstreams.NONE, true), named);
+        if (jobs.directory().jobs().isEmpty() || named.isEmpty()) {
+            Eraser.Begun alone = eraser(asker).erase(named, Upstreams.NONE, true);
+            return inMainAlone(alone.erasure(), alone.hasWaitingRecords(), named);
+        }
         var rows = new ErasedRows(named, asker, jobs, outages);
         rows.requireOriginals();
         Set<String> owners = rows.owners();
         List<Part> parts = new ArrayList<>();
         List<Part> outputs = new ArrayList<>();
         Map<JobId, Erasure> begun = new LinkedHashMap<>();
+        List<Part> lastLooks = new ArrayList<>();
         for (ListedJob job : upstreamFirst()) {
             List<RowKey> own = rows.in(job.name());
             if (own.isEmpty()) continue;
@@ -78,7 +82,10 @@ public final class JointEraser {
                 // Named rows go at once. They go again when the feeds, which may bring them back, have caught up.
                 if (upstreams.isPresent() || owners.contains(job.name()))
                     begin(job, own, upstreams.orElse(Upstreams.NONE), true, parts)
-                            .ifPresent(part -> begun.put(job.id(), part));
+                            .ifPresent(part -> {
+                                begun.put(job.id(), part.erasure());
+                                if (part.hasWaitingRecords() && upstreams.isPresent()) lastLooks.addAll(lastLookIn(job.number()));
+                            });
                 if (upstreams.isEmpty() || !begun.containsKey(job.id())) parts.add(Part.awaited(job.number()));
                 outputs.addAll(watch.watchedIn(job, parts));
             } catch (RefusedException e) {
@@ -89,22 +96,31 @@ public final class JointEraser {
             if (outages.of(owner).isPresent())
                 throw stopped(owner, outages.of(owner).orElseThrow(), begun.keySet());
         if (asker.jobId().isMain() && parts.size() == 1 && begun.containsKey(asker.jobId()))
-            return inMainAlone(joined(parts.get(0).erasure(), begun, parts), named);
+            return inMainAlone(joined(parts.get(0).erasure(), begun, parts), !lastLooks.isEmpty(), named);
         long number = ThreadLocalRandom.current().nextLong(JointErasure.FIRST_NUMBER, 2 * JointErasure.FIRST_NUMBER);
         List<RowKey> shared = acrossJobs(named);
         if (!shared.isEmpty() && outputs.stream().anyMatch(Part::isWatched)) parts.addAll(outputs);
         Erasure erasure = joined(number, begun, parts);
+        if (!shared.isEmpty()) parts.addAll(lastLooks);
         record(new JointErasure(number, parts, shared.size(), toldOf(erasure)), shared);
         return erasure;
     }
 
-    /** An erasure in main alone keeps its own number. It needs a record only if a job that comes later could read its keys. */
-    private Erasure inMainAlone(Erasure erasure, List<RowKey> named) {
+    /** An erasure in main alone keeps its own number. It needs a record only if waiting records or a later job could bring its keys to other tables. */
+    private Erasure inMainAlone(Erasure erasure, boolean hasWaitingRecords, List<RowKey> named) {
         List<Part> parts = new ArrayList<>(List.of(new Part(JobDirectory.MAIN_NUMBER, erasure.number())));
         List<RowKey> shared = acrossJobs(named);
-        if (!shared.isEmpty() && !erasure.waitsFor().isEmpty() && parts.addAll(watch.watchedIn(main(), parts)))
+        if (shared.isEmpty() || erasure.waitsFor().isEmpty()) return erasure;
+        parts.addAll(watch.watchedIn(main(), parts));
+        if (hasWaitingRecords) parts.addAll(lastLookIn(JobDirectory.MAIN_NUMBER));
+        if (parts.size() > 1)
             record(new JointErasure(erasure.number(), parts, shared.size(), toldOf(erasure)), shared);
         return erasure;
+    }
+
+    /** The parts by which a job is searched once more, when its waiting records have been folded. */
+    private static List<Part> lastLookIn(long job) {
+        return List.of(Part.awaited(job), Part.folding(job));
     }
 
     private static List<Kept> toldOf(Erasure erasure) {
@@ -127,12 +143,13 @@ public final class JointEraser {
         Set<String> waitsFor = new LinkedHashSet<>();
         boolean needsKeys = joint.needsKeys();
         for (ListedJob job : upstreamFirst()) {
+            String awaited = joint.erasure().parts().contains(Part.folding(job.number())) ? LAST_LOOK : AWAITED;
             for (Part part : job.partsAmong(joint.erasure().parts())) {
                 Erasure.Progress progress = Optional.of(part)
                         .filter(not(Part::isAwaited))
                         .flatMap(own ->
                                 outages.attempt(job.name(), () -> eraser(job).progress(own.erasure())))
-                        .orElse(new Erasure.Progress(0, List.of(), List.of(AWAITED), false));
+                        .orElse(new Erasure.Progress(0, List.of(), List.of(part.isAwaited() ? awaited : AWAITED), false));
                 partitions += progress.partitions();
                 nodes.addAll(progress.nodes());
                 waitsFor.addAll(inJob(job.id(), progress.waitsFor()));
@@ -223,17 +240,33 @@ public final class JointEraser {
             if (named.isEmpty() || !parts.contains(Part.awaited(job.number()))) continue;
             boolean isLastLook = parts.contains(Part.folding(job.number()));
             if (isLastLook && !hasFolded(job, parts)) continue;
-            boolean wasHeard = job.partsAmong(parts).size() > 1;
-            Optional<Erasure> part = awaitUpstreams(job, rows.in(job.name()), parts)
-                    .flatMap(upstreams -> begin(job, rows.in(job.name()), upstreams, wasHeard, parts));
-            if (part.isEmpty()) continue;
-            if (isLastLook || hasFolded(job, parts)) parts.remove(Part.awaited(job.number()));
-            else parts.add(Part.folding(job.number()));
-            for (String table : part.get().keptIn())
+            // The job's own part deletes its rows again. Only a feed can have called for a further part since.
+            List<String> found = isLastLook && parts.stream().noneMatch(Part::tellsOfFeed)
+                    ? search(job, rows.in(job.name()), parts)
+                    : beginLate(job, rows.in(job.name()), isLastLook, parts);
+            for (String table : found)
                 if (!Catalog.isBuiltIn(table) && !rows.tables().contains(table)) kept.add(Kept.undecided(table));
         }
         if (givesRows || !parts.equals(joint.parts()))
             record(joint.withParts(parts).withKept(kept), named);
+    }
+
+    /** Begins an awaited job's part, if it can, and returns the tables that keep a key. */
+    private List<String> beginLate(ListedJob job, List<RowKey> rows, boolean isLastLook, List<Part> parts) {
+        boolean wasHeard = job.partsAmong(parts).size() > 1;
+        Optional<Eraser.Begun> part =
+                awaitUpstreams(job, rows, parts).flatMap(upstreams -> begin(job, rows, upstreams, wasHeard, parts));
+        if (part.isEmpty()) return List.of();
+        if (isLastLook || !part.get().hasWaitingRecords()) parts.remove(Part.awaited(job.number()));
+        else parts.add(Part.folding(job.number()));
+        return part.get().erasure().keptIn();
+    }
+
+    /** Ends the wait for the job, if it serves, and returns the tables that have a key. */
+    private List<String> search(ListedJob job, List<RowKey> rows, List<Part> parts) {
+        Optional<List<String>> tables = outages.attempt(job.name(), () -> eraser(job).tablesWith(rows));
+        if (tables.isPresent()) parts.remove(Part.awaited(job.number()));
+        return tables.orElse(List.of());
     }
 
     /** False too if the job does not serve. */
@@ -245,10 +278,10 @@ public final class JointEraser {
     }
 
     /** Adds the job's new part to those. Empty if the job does not serve. */
-    private Optional<Erasure> begin(
+    private Optional<Eraser.Begun> begin(
             ListedJob job, List<RowKey> rows, Upstreams upstreams, boolean isHeard, List<Part> parts) {
-        Optional<Erasure> begun = outages.attempt(job.name(), () -> eraser(job).erase(rows, upstreams, isHeard));
-        begun.ifPresent(erasure -> parts.add(new Part(job.number(), erasure.number())));
+        Optional<Eraser.Begun> begun = outages.attempt(job.name(), () -> eraser(job).erase(rows, upstreams, isHeard));
+        begun.ifPresent(part -> parts.add(new Part(job.number(), part.erasure().number())));
         return begun;
     }
 
