@@ -20,6 +20,7 @@ import io.tidetable.cli.data.ExportCommand;
 import io.tidetable.cli.data.ExtractCommand;
 import io.tidetable.cli.data.FollowCommand;
 import io.tidetable.cli.data.GetCommand;
+import io.tidetable.cli.data.WatchCommand;
 import io.tidetable.cli.data.ImportCommand;
 import io.tidetable.cli.data.IngestCommand;
 import io.tidetable.cli.data.QueryCommand;
@@ -68,6 +69,7 @@ public final class Main {
             SecretsCommand.class,
             StatusCommand.class,
             GetCommand.class,
+            WatchCommand.class,
             QueryCommand.class,
             UpdateCommand.class,
             IngestCommand.class,

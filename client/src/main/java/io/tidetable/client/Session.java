@@ -45,6 +45,12 @@ public interface Session {
     /** As {@link #readAsync}, but a row that cannot be read has a {@link RowSet#failure}, and the others are still given. */
     CompletableFuture<RowSet> readEachAsync(ReadSet reads);
 
+    /**
+     * Watches up to {@link Watch#MAX_ROWS} rows of one job. Its reads are this session's, so to resume in another process, watch
+     * through a session with this one's {@link #token}. Do not add to the set afterwards.
+     */
+    Watch watch(ReadSet reads);
+
     /** Completes once the update is on three disks or, if it has conditions, has been applied. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
     CompletableFuture<Saved> updateAsync(Update update);
 

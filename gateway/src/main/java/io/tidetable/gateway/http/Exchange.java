@@ -2,7 +2,10 @@ package io.tidetable.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.tidetable.gateway.push.EventStream;
+import io.tidetable.gateway.push.ServerEvent;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -52,8 +55,10 @@ final class Exchange implements Call {
     private static final AsciiString FORWARDED = AsciiString.cached("Forwarded");
     private static final AsciiString FORWARDED_FOR = AsciiString.cached("X-Forwarded-For");
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+    private static final AsciiString LAST_EVENT_ID = AsciiString.cached("Last-Event-ID");
 
     private final HttpRequest head;
+    private final Channel channel;
     private final EventLoop loop;
     private final Upload upload;
     private final Endpoints endpoints;
@@ -86,6 +91,7 @@ final class Exchange implements Call {
             PostOrder postOrder,
             PipelinedWrites writes) {
         this.head = head;
+        this.channel = channel;
         this.loop = channel.eventLoop();
         this.upload = new Upload(channel, uploads);
         this.endpoints = endpoints;
@@ -163,6 +169,23 @@ final class Exchange implements Call {
 
     EventLoop loop() {
         return loop;
+    }
+
+    /** Whether it asks for a stream of events. It is then its connection's last request, whatever the answer. */
+    boolean wantsEvents() {
+        return route instanceof Route.WatchRows
+                || (route instanceof Route.ReadOutput
+                        && head.method().equals(HttpMethod.GET)
+                        && head.headers().containsValue(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM, true));
+    }
+
+    Optional<String> lastEventId() {
+        return Optional.ofNullable(head.headers().get(LAST_EVENT_ID)).filter(id -> !id.isEmpty());
+    }
+
+    /** Any thread. */
+    void onClose(Runnable task) {
+        channel.closeFuture().addListener(_ -> task.run());
     }
 
     boolean hasLargeBody() {
@@ -316,6 +339,10 @@ final class Exchange implements Call {
             @Override
             public void write(ChannelHandlerContext context) {
                 writes.onAnswer();
+                if (wantsEvents()) {
+                    writeLast(response, context);
+                    return;
+                }
                 byte[] body = head.method().equals(HttpMethod.HEAD) ? NO_BODY : response.body();
                 var _ = context.write(headOf(response).with(body, context.alloc()), context.voidPromise());
             }
@@ -325,6 +352,18 @@ final class Exchange implements Call {
                 return response.body().length;
             }
         };
+    }
+
+    private void writeLast(Response response, ChannelHandlerContext context) {
+        ResponseHead headers = headOf(response);
+        if (response.laterEvents() == null) {
+            context.writeAndFlush(headers.with(response.body(), context.alloc())).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        boolean chunked = head.protocolVersion().isKeepAliveDefault();
+        if (chunked) headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        var _ = context.write(headers.with(NO_BODY, context.alloc()), context.voidPromise());
+        new EventStream(context, chunked, response.laterEvents()).start(new ServerEvent(response.body()));
     }
 
     private ResponseHead headOf(Response response) {

@@ -10,6 +10,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.OutputJson;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.push.ServerEvent;
 import io.tidetable.gateway.request.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** {@code GET /v1/outputs/NAME}: a page of an output's records. */
+/** {@code GET /v1/outputs/NAME}: a page of an output's records, or a stream of pages. */
 final class OutputEndpoint {
     static final Pattern PATH = Pattern.compile("/v1/outputs/([^/]+)");
 
@@ -46,15 +47,48 @@ final class OutputEndpoint {
     static CompletableFuture<Response> read(Tidetable client, Exchange request, Route.ReadOutput read, HeavyWork work) {
         Session session = request.openSession(client);
         request.writes().showAllTo(session, client.jobId());
-        return read.cursor()
+        if (request.wantsEvents()) request.onClose(work.watchers().admitOutput());
+        return request.lastEventId()
+                .map(OutputCursor::parse)
+                .or(read::cursor)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> start(client, read.from(), session))
-                .thenCompose(cursor -> page(session, read, cursor, read.limit()))
-                .thenCompose(page -> {
-                    List<@Nullable Row> rows = new ArrayList<>();
-                    page.records().forEach(record -> rows.add(record.fields()));
-                    return work.format(rows, () -> Response.json(200, out -> OutputJson.page(out, page)));
-                });
+                .thenCompose(cursor -> request.wantsEvents()
+                        ? Response.ofEvents(new PushedPages(session, read, cursor, work)::next)
+                        : page(session, read, cursor, read.limit(), read.longestWait())
+                                .thenCompose(page -> work.format(rowsOf(page), () -> Response.json(200, out -> OutputJson.page(out, page)))));
+    }
+
+    private static List<@Nullable Row> rowsOf(OutputPage page) {
+        List<@Nullable Row> rows = new ArrayList<>();
+        page.records().forEach(record -> rows.add(record.fields()));
+        return rows;
+    }
+
+    /** An event for each page, with its cursor as the id. An empty page comes only at the start, or after a wait without records. */
+    private static final class PushedPages {
+        private static final Duration WAIT = Duration.ofSeconds(5);
+
+        private final Session session;
+        private final Route.ReadOutput read;
+        private final HeavyWork work;
+        private OutputCursor cursor;
+        private Duration wait = Duration.ZERO;
+
+        PushedPages(Session session, Route.ReadOutput read, OutputCursor cursor, HeavyWork work) {
+            this.session = session;
+            this.read = read;
+            this.cursor = cursor;
+            this.work = work;
+        }
+
+        CompletableFuture<ServerEvent> next() {
+            return page(session, read, cursor, read.limit(), wait).thenCompose(page -> {
+                cursor = page.next();
+                wait = WAIT;
+                return work.format(rowsOf(page), () -> ServerEvent.of(page.next().toString(), out -> OutputJson.page(out, page)));
+            });
+        }
     }
 
     /** The caller's session only follows the sync that finds "now". Otherwise its next read in each other job would sync too. */
@@ -68,13 +102,13 @@ final class OutputEndpoint {
 
     /** A page that is too large for a reply is read again with a lower limit, since its cursor must follow its last record. */
     private static CompletableFuture<OutputPage> page(
-            Session session, Route.ReadOutput read, OutputCursor cursor, int limit) {
-        return session.readOutputAsync(read.output(), cursor, limit, read.longestWait())
+            Session session, Route.ReadOutput read, OutputCursor cursor, int limit, Duration wait) {
+        return session.readOutputAsync(read.output(), cursor, limit, wait)
                 .thenCompose(page -> {
                     int fitting = fitting(page.records());
                     return fitting == page.records().size()
                             ? CompletableFuture.completedFuture(page)
-                            : page(session, read, cursor, fitting);
+                            : page(session, read, cursor, fitting, wait);
                 });
     }
 

@@ -51,6 +51,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private boolean keepAlive;
     private boolean ended;
+
+    /** Whether the last answer goes on without an end, or closes the connection itself. */
+    private boolean streams;
+
     private int idleChecks;
 
     RequestReader(Admission admission, Endpoints endpoints, Budget uploads, @Nullable Failure portFull) {
@@ -97,6 +101,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void end(ChannelHandlerContext context) {
+        if (streams) return;
         ended = true;
         context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     }
@@ -135,7 +140,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private void pass(ChannelHandlerContext context, Exchange exchange) {
         arriving = null;
-        exchange.arrived(keepAlive);
+        streams = exchange.wantsEvents();
+        ended |= streams;
+        exchange.arrived(keepAlive && !streams);
         context.fireChannelRead(exchange);
     }
 

@@ -7,15 +7,35 @@ import io.netty.util.AsciiString;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.push.ServerEvent;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The status and body of an answer. */
-record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
+/**
+ * The status and body of an answer.
+ *
+ * @param laterEvents null unless the body is the first of a stream of events
+ */
+record Response(int status, CharSequence type, byte[] body, boolean isFailure, @Nullable Supplier<CompletableFuture<ServerEvent>> laterEvents) {
+    /** Otherwise nginx holds events back until its buffer is full. */
+    private static final AsciiString PROXY_BUFFERING = AsciiString.cached("x-accel-buffering");
+
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
     private static final String PAGE_POLICY =
             "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
     private static final ResponseHead USUAL_HEAD = head(200, HttpHeaderValues.APPLICATION_JSON);
+
+    private Response(int status, CharSequence type, byte[] body, boolean isFailure) {
+        this(status, type, body, isFailure, null);
+    }
+
+    /** It waits for the first event, so that a failure of that one gets a status of its own. */
+    static CompletableFuture<Response> ofEvents(Supplier<CompletableFuture<ServerEvent>> events) {
+        return events.get().thenApply(first -> new Response(200, HttpHeaderValues.TEXT_EVENT_STREAM, first.bytes(), false, events));
+    }
 
     static Response ok(CharSequence type, byte[] body) {
         return new Response(200, type, body, false);
@@ -38,6 +58,7 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
 
     /** The status line, and the headers that follow from this response alone. */
     ResponseHead head() {
+        if (laterEvents != null) return head(status, type).add(PROXY_BUFFERING, "no");
         boolean usual = status == 200 && HttpHeaderValues.APPLICATION_JSON.contentEquals(type);
         return (usual ? new ResponseHead(USUAL_HEAD) : head(status, type))
                 .add(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(body.length));

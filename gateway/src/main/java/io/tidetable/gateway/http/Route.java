@@ -18,6 +18,8 @@ sealed interface Route {
 
     record ReadRows() implements Route {}
 
+    record WatchRows(ReadSet rows) implements Route {}
+
     record ListRows(io.tidetable.client.Query query) implements Route {}
 
     /** @param from where to start, if there is no cursor */
@@ -51,7 +53,7 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case Erase _, GetErasure _, ResumeErasure _, SpareTable _, ListRows _, ReadOutput _, Fixed _, Page _ ->
+            case Erase _, GetErasure _, ResumeErasure _, SpareTable _, ListRows _, WatchRows _, ReadOutput _, Fixed _, Page _ ->
                 Operation.OTHER;
         };
     }
@@ -76,6 +78,7 @@ sealed interface Route {
     default Optional<String> subject() {
         return switch (this) {
             case GetRow get -> Optional.of(get.row.selection(0).table());
+            case WatchRows watch -> Optional.of(watch.rows.selection(0).table());
             case UpdateRow update -> Optional.of(update.row.table());
             case ListRows list -> Optional.of(list.query().table());
             case ReadOutput read -> Optional.of(Outputs.PREFIX + read.output);

@@ -77,6 +77,7 @@ final class Router {
         if (isListing(path))
             return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), query));
         if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
+        if (path.equals(WatchEndpoint.PATH)) return only(method.equals(HttpMethod.GET), target, WatchEndpoint.route(query));
         if (path.equals("/v1/erasures")) return only(method.equals(HttpMethod.POST), target, new Route.Erase());
         Matcher erasure = ERASURE.matcher(path);
         if (erasure.matches()) {
@@ -106,6 +107,7 @@ final class Router {
     /** The value of the Allow header, for a target that exists. */
     static String allowed(String target) {
         String path = pathOf(target);
+        if (path.equals(WatchEndpoint.PATH)) return "GET";
         if (isListing(path) || OutputEndpoint.PATH.matcher(path).matches()) return "GET, HEAD";
         if (path.startsWith(TABLES) || ERASURE.matcher(path).matches()) return "GET, HEAD, POST";
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";

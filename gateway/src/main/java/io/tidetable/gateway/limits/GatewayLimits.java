@@ -33,6 +33,9 @@ public final class GatewayLimits {
     /** The same, for all connections together. */
     public static final int READ_AHEAD_BYTES = 8 << 20;
 
+    /** For all watches together, as {@link Watchers} counts them. */
+    public static final int WATCHED_ROWS = 20_000;
+
     public static final int HEADER_BYTES = 16 << 10;
     public static final int REQUEST_BYTES = 2 << 20;
     public static final int EVENTS_BYTES = 8 << 20;

@@ -16,6 +16,7 @@ public final class HeavyWork {
     private final Budgets budgets;
     private final ExecutorService threads;
     private final Listings listings;
+    private final Watchers watchers = new Watchers();
 
     public HeavyWork(int threadCount, Budgets budgets) {
         this.budgets = budgets;
@@ -78,6 +79,10 @@ public final class HeavyWork {
 
     public Listings listings() {
         return listings;
+    }
+
+    public Watchers watchers() {
+        return watchers;
     }
 
     public void close() {

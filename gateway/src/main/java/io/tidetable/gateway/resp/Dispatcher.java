@@ -114,6 +114,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
             case "CLUSTER" -> cluster.cluster(command);
             case "TT.UPDATE" -> updates.update(command);
             case "TT.QUERY" -> tableQueries.query(command);
+            case "TT.WATCH" -> new WatchCommand(connection, work).watch(command);
             case "SCAN" -> scans.scan(command);
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
             case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));

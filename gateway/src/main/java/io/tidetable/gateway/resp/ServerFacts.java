@@ -17,6 +17,7 @@ final class ServerFacts {
             new Entry("hgetall", 2, "readonly", 1),
             new Entry("scan", -2, "readonly", 0),
             new Entry("tt.query", -2, "readonly", 0),
+            new Entry("tt.watch", -4, "readonly", 0),
             new Entry("hexists", 3, "readonly", 1),
             new Entry("hlen", 2, "readonly", 1),
             new Entry("hkeys", 2, "readonly", 1),

@@ -5,6 +5,7 @@ import io.tidetable.client.ReadSet;
 import io.tidetable.client.Schema;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.Topology;
+import io.tidetable.client.internal.watch.EpochTicks;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadLists {
     private final Dispatcher dispatcher;
     private final EpochSpread spread;
+    private final EpochTicks ticks;
     private final Executor sender;
     private final Runnable sendAll = this::sendAll;
     private final Queue<OwnerList> unsent = new ArrayDeque<>();
@@ -33,6 +35,7 @@ public final class ReadLists {
     public ReadLists(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
         spread = new EpochSpread(dispatcher);
+        ticks = new EpochTicks(dispatcher);
         HomeNode home = dispatcher.options().home();
         sender = Objects.requireNonNullElse(home == null ? null : home.whenIdle(), dispatcher.loop());
     }
@@ -43,6 +46,10 @@ public final class ReadLists {
 
     public EpochSpread spread() {
         return spread;
+    }
+
+    public EpochTicks ticks() {
+        return ticks;
     }
 
     /** Never answers the read before it returns. */

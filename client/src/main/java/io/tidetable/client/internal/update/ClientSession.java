@@ -24,6 +24,8 @@ import io.tidetable.client.internal.read.MultiRead;
 import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.scan.OutputRead;
+import io.tidetable.client.Watch;
+import io.tidetable.client.internal.watch.RowWatch;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
@@ -156,6 +158,15 @@ public final class ClientSession implements Session {
     @Override
     public RowSet read(ReadSet reads) {
         return dispatcher.await(() -> readAsync(reads));
+    }
+
+    @Override
+    public Watch watch(ReadSet reads) {
+        List<String> tables = tablesOf(reads);
+        Step<RowWatch.Look> look = (there, deadline) -> there.calls
+                .start(reads, there.state.leastEpoch(reads), deadline, read -> read)
+                .thenApply(rows -> new RowWatch.Look(there.jobId(), there.lists.ticks(), rows));
+        return new RowWatch(reads, dispatcher, () -> read(tables, look));
     }
 
     @Override
