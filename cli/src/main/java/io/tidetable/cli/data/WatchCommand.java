@@ -19,7 +19,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "watch",
-        description = "Prints rows as a line of JSON, and then a line whenever some of them change, until it is stopped.")
+        description =
+                "Prints rows as a line of JSON, and then a line whenever some of them change, until it is stopped.")
 public final class WatchCommand extends OneTableCommand {
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table = "";

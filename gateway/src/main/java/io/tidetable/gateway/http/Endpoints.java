@@ -14,7 +14,8 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
             case Route.GetRow get -> Stages.then(client(request), client -> data.get(client, request, get.row()));
             case Route.ReadRows _ -> client(request).thenCompose(client -> data.read(client, request));
             case Route.ListRows list -> client(request).thenCompose(client -> data.list(client, request, list));
-            case Route.WatchRows watch -> client(request).thenCompose(client -> WatchEndpoint.watch(client, request, watch.rows(), data.work()));
+            case Route.WatchRows watch ->
+                client(request).thenCompose(client -> WatchEndpoint.watch(client, request, watch.rows(), data.work()));
             case Route.ReadOutput read ->
                 client(request).thenCompose(client -> OutputEndpoint.read(client, request, read, data.work()));
             case Route.UpdateRow update ->

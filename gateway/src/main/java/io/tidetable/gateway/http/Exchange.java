@@ -4,8 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.tidetable.gateway.push.EventStream;
-import io.tidetable.gateway.push.ServerEvent;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -20,6 +18,8 @@ import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Upload;
 import io.tidetable.gateway.pipeline.Login;
+import io.tidetable.gateway.push.EventStream;
+import io.tidetable.gateway.push.ServerEvent;
 import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
@@ -176,7 +176,8 @@ final class Exchange implements Call {
         return route instanceof Route.WatchRows
                 || (route instanceof Route.ReadOutput
                         && head.method().equals(HttpMethod.GET)
-                        && head.headers().containsValue(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM, true));
+                        && head.headers()
+                                .containsValue(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM, true));
     }
 
     Optional<String> lastEventId() {
@@ -357,7 +358,8 @@ final class Exchange implements Call {
     private void writeLast(Response response, ChannelHandlerContext context) {
         ResponseHead headers = headOf(response);
         if (response.laterEvents() == null) {
-            context.writeAndFlush(headers.with(response.body(), context.alloc())).addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(headers.with(response.body(), context.alloc()))
+                    .addListener(ChannelFutureListener.CLOSE);
             return;
         }
         boolean chunked = head.protocolVersion().isKeepAliveDefault();

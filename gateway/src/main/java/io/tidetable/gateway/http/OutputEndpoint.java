@@ -56,7 +56,8 @@ final class OutputEndpoint {
                 .thenCompose(cursor -> request.wantsEvents()
                         ? Response.ofEvents(new PushedPages(session, read, cursor, work)::next)
                         : page(session, read, cursor, read.limit(), read.longestWait())
-                                .thenCompose(page -> work.format(rowsOf(page), () -> Response.json(200, out -> OutputJson.page(out, page)))));
+                                .thenCompose(page -> work.format(
+                                        rowsOf(page), () -> Response.json(200, out -> OutputJson.page(out, page)))));
     }
 
     private static List<@Nullable Row> rowsOf(OutputPage page) {
@@ -86,7 +87,8 @@ final class OutputEndpoint {
             return page(session, read, cursor, read.limit(), wait).thenCompose(page -> {
                 cursor = page.next();
                 wait = WAIT;
-                return work.format(rowsOf(page), () -> ServerEvent.of(page.next().toString(), out -> OutputJson.page(out, page)));
+                return work.format(
+                        rowsOf(page), () -> ServerEvent.of(page.next().toString(), out -> OutputJson.page(out, page)));
             });
         }
     }
@@ -103,13 +105,12 @@ final class OutputEndpoint {
     /** A page that is too large for a reply is read again with a lower limit, since its cursor must follow its last record. */
     private static CompletableFuture<OutputPage> page(
             Session session, Route.ReadOutput read, OutputCursor cursor, int limit, Duration wait) {
-        return session.readOutputAsync(read.output(), cursor, limit, wait)
-                .thenCompose(page -> {
-                    int fitting = fitting(page.records());
-                    return fitting == page.records().size()
-                            ? CompletableFuture.completedFuture(page)
-                            : page(session, read, cursor, fitting, wait);
-                });
+        return session.readOutputAsync(read.output(), cursor, limit, wait).thenCompose(page -> {
+            int fitting = fitting(page.records());
+            return fitting == page.records().size()
+                    ? CompletableFuture.completedFuture(page)
+                    : page(session, read, cursor, fitting, wait);
+        });
     }
 
     /** How many of the first records fit into a page of a listing's size. An empty page takes any one. */

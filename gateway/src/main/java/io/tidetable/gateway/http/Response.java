@@ -6,8 +6,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.json.JsonText;
-import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.push.ServerEvent;
+import io.tidetable.gateway.request.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param laterEvents null unless the body is the first of a stream of events
  */
-record Response(int status, CharSequence type, byte[] body, boolean isFailure, @Nullable Supplier<CompletableFuture<ServerEvent>> laterEvents) {
+record Response(
+        int status,
+        CharSequence type,
+        byte[] body,
+        boolean isFailure,
+        @Nullable Supplier<CompletableFuture<ServerEvent>> laterEvents) {
     /** Otherwise nginx holds events back until its buffer is full. */
     private static final AsciiString PROXY_BUFFERING = AsciiString.cached("x-accel-buffering");
 
@@ -34,7 +39,9 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure, @
 
     /** It waits for the first event, so that a failure of that one gets a status of its own. */
     static CompletableFuture<Response> ofEvents(Supplier<CompletableFuture<ServerEvent>> events) {
-        return events.get().thenApply(first -> new Response(200, HttpHeaderValues.TEXT_EVENT_STREAM, first.bytes(), false, events));
+        return events.get()
+                .thenApply(
+                        first -> new Response(200, HttpHeaderValues.TEXT_EVENT_STREAM, first.bytes(), false, events));
     }
 
     static Response ok(CharSequence type, byte[] body) {

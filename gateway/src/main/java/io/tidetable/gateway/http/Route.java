@@ -53,8 +53,15 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case Erase _, GetErasure _, ResumeErasure _, SpareTable _, ListRows _, WatchRows _, ReadOutput _, Fixed _, Page _ ->
-                Operation.OTHER;
+            case Erase _,
+                    GetErasure _,
+                    ResumeErasure _,
+                    SpareTable _,
+                    ListRows _,
+                    WatchRows _,
+                    ReadOutput _,
+                    Fixed _,
+                    Page _ -> Operation.OTHER;
         };
     }
 

@@ -77,7 +77,8 @@ final class Router {
         if (isListing(path))
             return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), query));
         if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
-        if (path.equals(WatchEndpoint.PATH)) return only(method.equals(HttpMethod.GET), target, WatchEndpoint.route(query));
+        if (path.equals(WatchEndpoint.PATH))
+            return only(method.equals(HttpMethod.GET), target, WatchEndpoint.route(query));
         if (path.equals("/v1/erasures")) return only(method.equals(HttpMethod.POST), target, new Route.Erase());
         Matcher erasure = ERASURE.matcher(path);
         if (erasure.matches()) {

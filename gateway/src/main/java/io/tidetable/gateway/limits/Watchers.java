@@ -23,7 +23,9 @@ public final class Watchers {
         for (int place = 0; place < reads.size(); place++) {
             String table = reads.selection(place).table();
             // The read refuses any other table, with a better message.
-            long bytes = job.hasTable(table) ? reads.selection(place).in(job.table(table)).declaredBytes() : 0;
+            long bytes = job.hasTable(table)
+                    ? reads.selection(place).in(job.table(table)).declaredBytes()
+                    : 0;
             count += Math.max(1, Math.ceilDiv(bytes, BYTES_PER_ROW));
         }
         if (count > GatewayLimits.ROWS_BYTES / BYTES_PER_ROW && reads.size() > 1)

@@ -26,7 +26,8 @@ public final class EventStream {
     private final Supplier<CompletableFuture<ServerEvent>> events;
 
     /** @param chunked false for HTTP/1.0 */
-    public EventStream(ChannelHandlerContext context, boolean chunked, Supplier<CompletableFuture<ServerEvent>> events) {
+    public EventStream(
+            ChannelHandlerContext context, boolean chunked, Supplier<CompletableFuture<ServerEvent>> events) {
         this.context = context;
         this.chunked = chunked;
         this.events = events;

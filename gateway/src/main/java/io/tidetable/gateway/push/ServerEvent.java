@@ -13,10 +13,12 @@ public record ServerEvent(byte[] bytes) {
     }
 
     static ServerEvent of(Failure failure) {
-        return with("event: failure", out -> out.name("error")
-                .string(failure.kind().code())
-                .name("message")
-                .string(failure.message()));
+        return with(
+                "event: failure",
+                out -> out.name("error")
+                        .string(failure.kind().code())
+                        .name("message")
+                        .string(failure.message()));
     }
 
     private static ServerEvent with(String firstLine, Consumer<JsonText> properties) {

@@ -51,7 +51,8 @@ record WatchCommand(Connection connection, HeavyWork work) {
 
         String tag() {
             try {
-                byte[] digest = MessageDigest.getInstance("SHA-256").digest(write(new RespWriter(false)).toBytes());
+                byte[] digest = MessageDigest.getInstance("SHA-256")
+                        .digest(write(new RespWriter(false)).toBytes());
                 return HexFormat.of().formatHex(digest, 0, TAG_BYTES);
             } catch (NoSuchAlgorithmException e) {
                 throw new AssertionError("every JDK has SHA-256", e);
@@ -100,7 +101,8 @@ record WatchCommand(Connection connection, HeavyWork work) {
                 });
     }
 
-    private CompletableFuture<Tagged> untilOther(Watch watch, Tagged last, String known, CompletableFuture<Boolean> timeUp) {
+    private CompletableFuture<Tagged> untilOther(
+            Watch watch, Tagged last, String known, CompletableFuture<Boolean> timeUp) {
         if (!last.tag.equals(known) || timeUp.isDone()) return CompletableFuture.completedFuture(last);
         return next(watch, last.state)
                 .thenCompose(changed -> untilOther(watch, changed, known, timeUp))

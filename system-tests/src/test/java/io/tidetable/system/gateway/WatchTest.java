@@ -64,7 +64,8 @@ class WatchTest extends LedgerCluster {
 
         Events(LocalNode node, String target, String lastId) {
             var response = HTTP.sendAsync(
-                            HttpRequest.newBuilder(URI.create("http://" + node.address().http() + target))
+                            HttpRequest.newBuilder(URI.create(
+                                            "http://" + node.address().http() + target))
                                     .headers("Accept", "text/event-stream", "Last-Event-ID", lastId)
                                     .build(),
                             HttpResponse.BodyHandlers.ofLines())
@@ -272,7 +273,8 @@ class WatchTest extends LedgerCluster {
     }
 
     private static String refusal(String query) {
-        var request = HttpRequest.newBuilder(URI.create("http://" + node(0).address().http() + "/v1/watch" + query));
+        var request =
+                HttpRequest.newBuilder(URI.create("http://" + node(0).address().http() + "/v1/watch" + query));
         var response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .join();
         return response.statusCode() + " " + response.body();

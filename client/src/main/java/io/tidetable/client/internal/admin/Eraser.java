@@ -111,7 +111,9 @@ public final class Eraser {
             if (holders.isEmpty()) purge(number);
             // Another erasure may have taken the number.
             else while (!record(new ErasureState(number, 0, number, holders), rows)) number = deletions.nextEpoch();
-            return new Begun(new Erasure(number, done.rows(), done.letters(), done.keptIn(), done.keptLetters(), words(holders)), holders.stream().anyMatch(KeyHolder.WaitingRecords.class::isInstance));
+            return new Begun(
+                    new Erasure(number, done.rows(), done.letters(), done.keptIn(), done.keptLetters(), words(holders)),
+                    holders.stream().anyMatch(KeyHolder.WaitingRecords.class::isInstance));
         } catch (RefusedException | OutcomeUnknownException e) {
             // A refusal would say that nothing has changed. That is sure only if the account may not update at all.
             if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;

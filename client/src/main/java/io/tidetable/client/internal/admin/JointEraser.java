@@ -84,7 +84,8 @@ public final class JointEraser {
                     begin(job, own, upstreams.orElse(Upstreams.NONE), true, parts)
                             .ifPresent(part -> {
                                 begun.put(job.id(), part.erasure());
-                                if (part.hasWaitingRecords() && upstreams.isPresent()) lastLooks.addAll(lastLookIn(job.number()));
+                                if (part.hasWaitingRecords() && upstreams.isPresent())
+                                    lastLooks.addAll(lastLookIn(job.number()));
                             });
                 if (upstreams.isEmpty() || !begun.containsKey(job.id())) parts.add(Part.awaited(job.number()));
                 outputs.addAll(watch.watchedIn(job, parts));
@@ -113,8 +114,7 @@ public final class JointEraser {
         if (shared.isEmpty() || erasure.waitsFor().isEmpty()) return erasure;
         parts.addAll(watch.watchedIn(main(), parts));
         if (hasWaitingRecords) parts.addAll(lastLookIn(JobDirectory.MAIN_NUMBER));
-        if (parts.size() > 1)
-            record(new JointErasure(erasure.number(), parts, shared.size(), toldOf(erasure)), shared);
+        if (parts.size() > 1) record(new JointErasure(erasure.number(), parts, shared.size(), toldOf(erasure)), shared);
         return erasure;
     }
 
@@ -149,7 +149,8 @@ public final class JointEraser {
                         .filter(not(Part::isAwaited))
                         .flatMap(own ->
                                 outages.attempt(job.name(), () -> eraser(job).progress(own.erasure())))
-                        .orElse(new Erasure.Progress(0, List.of(), List.of(part.isAwaited() ? awaited : AWAITED), false));
+                        .orElse(new Erasure.Progress(
+                                0, List.of(), List.of(part.isAwaited() ? awaited : AWAITED), false));
                 partitions += progress.partitions();
                 nodes.addAll(progress.nodes());
                 waitsFor.addAll(inJob(job.id(), progress.waitsFor()));
@@ -264,7 +265,8 @@ public final class JointEraser {
 
     /** Ends the wait for the job, if it serves, and returns the tables that have a key. */
     private List<String> search(ListedJob job, List<RowKey> rows, List<Part> parts) {
-        Optional<List<String>> tables = outages.attempt(job.name(), () -> eraser(job).tablesWith(rows));
+        Optional<List<String>> tables =
+                outages.attempt(job.name(), () -> eraser(job).tablesWith(rows));
         if (tables.isPresent()) parts.remove(Part.awaited(job.number()));
         return tables.orElse(List.of());
     }
@@ -280,7 +282,8 @@ public final class JointEraser {
     /** Adds the job's new part to those. Empty if the job does not serve. */
     private Optional<Eraser.Begun> begin(
             ListedJob job, List<RowKey> rows, Upstreams upstreams, boolean isHeard, List<Part> parts) {
-        Optional<Eraser.Begun> begun = outages.attempt(job.name(), () -> eraser(job).erase(rows, upstreams, isHeard));
+        Optional<Eraser.Begun> begun =
+                outages.attempt(job.name(), () -> eraser(job).erase(rows, upstreams, isHeard));
         begun.ifPresent(part -> parts.add(new Part(job.number(), part.erasure().number())));
         return begun;
     }

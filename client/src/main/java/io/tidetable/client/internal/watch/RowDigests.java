@@ -17,7 +17,9 @@ final class RowDigests {
     @SuppressWarnings("ArrayRecordComponent")
     private record Seen(List<Catalog.Field> fields, byte @Nullable [] digest) {
         boolean isSameAs(@Nullable Seen other) {
-            return other != null && Arrays.equals(digest, other.digest) && (digest == null || fields.equals(other.fields));
+            return other != null
+                    && Arrays.equals(digest, other.digest)
+                    && (digest == null || fields.equals(other.fields));
         }
     }
 
