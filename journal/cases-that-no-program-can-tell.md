@@ -34,10 +34,10 @@ A second sync before each acknowledgement would reveal one form, a flipped bit i
 
 **The definition** is under [P1](../docs/guarantees.md#p1-saved). **The test** is `JournalTest.oneWhoseLastRecordIsDamagedKeepsThoseBeforeIt`.
 
-## A case that stays listed
+## A case that needed a fix
 
 We hoped that a compacted Kafka topic which was restored from a snapshot could not be told from one that was only compacted. The independent check refuted that: compaction never changes the record at an offset, so a record that survives below the reading's place shows the restore.
-Only our eight stored fingerprints are too few to see it. So the case stays in the known issues. The check named two ways on: a fingerprint for each live key, or demanding that each removed record's key comes again at a later offset.
+Only our eight stored fingerprints are too few to see it. So the case [needed a fix](bugs/kafka-restored-compacted-log-skipped.md).
 
 ## The other cases
 

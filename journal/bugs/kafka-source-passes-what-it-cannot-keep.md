@@ -7,7 +7,7 @@ Found by a model reading the code. There were three ways.
 **A log with none of the last eight records** was read on with a note. A restored log looks the same as a compacted one there, and its records below the old offset were skipped. The partition now stops, until a rewind or `unverified=read`.
 
 That also stopped every source of a busy compacted topic after a pause, and operators would have set `unverified=read` for good. So a topic whose policy has `compact` is read on, if Kafka's check of the leader epoch passes, and the log has newer timestamps only after the reading's place.
-A restored log passes that only if it has reached the same leader epoch and offset again, compaction has removed all eight offsets, and the records that it kept below them carry old timestamps. The README lists that. With `LogAppendTime` they cannot.
+A restored log passes that only if it has reached the same leader epoch and offset again, compaction has removed all eight offsets, and the records that it kept below them carry old timestamps. [A later fix](kafka-restored-compacted-log-skipped.md) replaced that rule.
 
 Another such log is read on: one that begins exactly where the reading stands. Every quiet topic comes to look so, and stopping would have called for an operator at each restart. If that log were another one, its earlier records would already have been deleted by Kafka, so a stop could save none. The note stays.
 

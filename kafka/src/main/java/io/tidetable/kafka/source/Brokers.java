@@ -4,6 +4,7 @@ import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Start;
 import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.survey.TopicView;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -18,6 +19,8 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -68,27 +71,37 @@ public final class Brokers implements AutoCloseable {
                             .get(partition);
             // That may be a transaction's marker, an aborted record, or one from before the reading began.
             if (newer != null) next = Math.clamp(newer.offset(), tail.datedFrom(), next);
-            next = Math.max(
-                    next,
-                    Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), patience)
-                            .get(partition)));
+            long beginning = Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), patience).get(partition));
+            next = Math.max(next, beginning);
             consumer.assign(List.of(partition));
             consumer.seek(partition, next);
             boolean witnessed = false;
             while (next <= tail.recent().getLast().offset()) {
-                bytes.renew();
-                for (var record : consumer.poll(patience)) {
+                for (var record : fetch(consumer, bytes, partition)) {
                     if (tail.excludes(record)) return LogCheck.Evidence.AGAINST;
                     witnessed |= tail.includes(record);
                 }
-                long reached = consumer.position(partition);
-                if (reached == next) throw new TimeoutException("the leader of " + partition + " sends no records");
-                next = reached;
+                next = consumer.position(partition);
             }
             if (witnessed) return LogCheck.Evidence.FOR;
-            // Without any newer record, the timestamps would not have shown another log's records either.
-            return newer != null && isCompacted(settings) ? LogCheck.Evidence.COMPACTED : LogCheck.Evidence.NONE;
+            CompactedLog log = (from, end) -> {
+                consumer.seek(partition, from);
+                List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = List.of();
+                while (records.isEmpty() && consumer.position(partition) < end) records = fetch(consumer, bytes, partition);
+                return records.stream().findFirst().filter(record -> record.offset() < end);
+            };
+            return isCompacted(settings) && log.hasOnlyRead(tail, beginning) ? LogCheck.Evidence.COMPACTED : LogCheck.Evidence.NONE;
         }
+    }
+
+    /** Moves the consumer on. It may pass only markers and aborted records. */
+    private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> fetch(
+            Consumer<ByteBuffer, ByteBuffer> consumer, PollBudget bytes, TopicPartition partition) {
+        long from = consumer.position(partition);
+        bytes.renew();
+        var records = consumer.poll(Duration.ofMillis(TIMEOUT_MILLIS)).records(partition);
+        if (consumer.position(partition) == from) throw new TimeoutException("the leader of " + partition + " sends no records");
+        return records;
     }
 
     /** False too if the account may not ask. */

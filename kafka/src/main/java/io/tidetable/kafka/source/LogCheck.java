@@ -18,7 +18,7 @@ final class LogCheck {
         /** The consumer is back at the last record that was read. */
         FETCHING,
         DIFFERENT,
-        /** It has none of the last records that were read, and compaction does not explain that. */
+        /** It has none of the last records that were read, and may have others that were not read. */
         UNVERIFIED
     }
 
@@ -28,7 +28,7 @@ final class LogCheck {
         FOR,
         /** It has a record that the tail {@link ReadTail#excludes excludes}. */
         AGAINST,
-        /** It has neither, but the topic is compacted. The records that are newer than all that were read lie after those. */
+        /** It has neither, but the topic is compacted, and {@link CompactedLog#hasOnlyRead nothing that it has would be skipped}. */
         COMPACTED,
         NONE
     }

@@ -55,7 +55,7 @@ record PartitionState(
                         List.of(new RecordFingerprint(last.offset(), last.checksum(), true)),
                         marks.datedFrom(),
                         marks.newestMillis(),
-                        false))
+                        false, LastKeys.NONE, 0))
                 .orElse(ReadTail.NONE);
         return new PartitionState(
                 topicId,
@@ -97,7 +97,10 @@ record PartitionState(
         return new PartitionState(topicId, next, withAborted, tail, history, offsets, fields);
     }
 
+    /** A long history of fields leaves room for fewer keys. */
     StreamState toStreamState() {
-        return new StreamState(CODEC.encode(this));
+        byte[] bytes = CODEC.encode(this);
+        if (bytes.length <= StreamState.MAX_BYTES || tail.keys().entries().isEmpty()) return new StreamState(bytes);
+        return new PartitionState(topicId, next, withAborted, tail.withFewerKeys(), history, backfill, fields).toStreamState();
     }
 }

@@ -1,10 +1,13 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.record.TimestampType;
 
 /**
  * What is remembered of the records that were read from a partition, to recognise its log by. Compaction may remove any of them,
@@ -13,9 +16,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param recent the last few records, oldest first, with none left out
  * @param datedFrom every record from this offset to the last has a timestamp of {@code newestMillis} at most
  * @param whole whether no record was read after these, so that the next records can be added to them
+ * @param appendedMillis the last record's timestamp if the broker's clock gave it, or else 0
  */
-record ReadTail(List<RecordFingerprint> recent, long datedFrom, long newestMillis, boolean whole) {
-    static final ReadTail NONE = new ReadTail(List.of(), Long.MAX_VALUE, 0, false);
+record ReadTail(List<RecordFingerprint> recent, long datedFrom, long newestMillis, boolean whole,
+        @Since(Format.V8) LastKeys keys, @Since(Format.V8) long appendedMillis) {
+    static final ReadTail NONE = new ReadTail(List.of(), Long.MAX_VALUE, 0, false, LastKeys.NONE, 0);
 
     static final int RECENT_RECORDS = 8;
 
@@ -31,12 +36,25 @@ record ReadTail(List<RecordFingerprint> recent, long datedFrom, long newestMilli
         long newest = whole ? newestMillis : 0;
         for (var record : records) newest = Math.max(newest, record.timestamp());
         return new ReadTail(
-                List.copyOf(lastOf(all)), whole ? datedFrom : records.getFirst().offset(), newest, true);
+                List.copyOf(lastOf(all)), whole ? datedFrom : records.getFirst().offset(), newest, true, keys.with(records), isBrokersTime(records.getLast()) ? records.getLast().timestamp() : 0);
     }
 
     /** For a reader that may see other records than the one before it did. Only the last record still says anything. */
     ReadTail onlyLast() {
-        return new ReadTail(last().stream().toList(), NONE.datedFrom, 0, false);
+        return new ReadTail(last().stream().toList(), NONE.datedFrom, 0, false, LastKeys.NONE, 0);
+    }
+
+    ReadTail withFewerKeys() {
+        return new ReadTail(recent, datedFrom, newestMillis, whole, keys.newerHalf(), appendedMillis);
+    }
+
+    /** Whether that record is sure to be of the log that was read. A restore comes after the last record's append. */
+    boolean vouchesFor(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        return includes(record) || keys.includes(record) || (isBrokersTime(record) && record.timestamp() <= appendedMillis);
+    }
+
+    private static boolean isBrokersTime(ConsumerRecord<?, ?> record) {
+        return record.timestampType() == TimestampType.LOG_APPEND_TIME;
     }
 
     boolean includes(ConsumerRecord<ByteBuffer, ByteBuffer> record) {

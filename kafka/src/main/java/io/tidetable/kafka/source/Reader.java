@@ -242,7 +242,7 @@ final class Reader implements Runnable {
         stream.stopAlone(
                 ("offset %d%s is next, but the last records that were read are gone, so this may be another log. If the topic"
                                 + " has been restored from a snapshot, rewind the source. Otherwise deploy with %s=read."
-                                + " A compacted topic goes on by itself if it has a newer record, and the account may describe its configs")
+                                + " A compacted topic need not stop if it has message.timestamp.type=LogAppendTime, and the account may describe its configs")
                         .formatted(at.offset(), where(stream), settings.format().parameter(Leniency.UNVERIFIED)),
                 RETRY_UNVERIFIED);
     }

@@ -1,14 +1,19 @@
 package io.tidetable.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.record.TimestampType.CREATE_TIME;
+import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.kafka.source.LogCheck.State;
 import io.tidetable.kafka.source.LogCheck.Verdict;
+import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.batch.StreamState;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -31,13 +36,16 @@ class LogCheckTest {
     /** What Kafka has now before offset 60. */
     private List<ConsumerRecord<ByteBuffer, ByteBuffer>> log = read;
 
-    private LogCheck.Evidence withoutWitness = LogCheck.Evidence.NONE;
+    private final CompactedLog leftOver = (from, end) -> log.stream().filter(record -> record.offset() >= from && record.offset() < end).findFirst();
+
+    private boolean compacted;
 
     private LogCheck check = new LogCheck(this::compare, false);
 
     private LogCheck.Evidence compare(ReadTail tail) {
         if (log.stream().anyMatch(tail::excludes)) return LogCheck.Evidence.AGAINST;
-        return log.stream().anyMatch(tail::includes) ? LogCheck.Evidence.FOR : withoutWitness;
+        if (log.stream().anyMatch(tail::includes)) return LogCheck.Evidence.FOR;
+        return compacted && leftOver.hasOnlyRead(tail, 0) ? LogCheck.Evidence.COMPACTED : LogCheck.Evidence.NONE;
     }
 
     @BeforeEach
@@ -109,17 +117,69 @@ class LogCheckTest {
     }
 
     @Test
-    void orTheTopicIsCompacted() {
-        withoutWitness = LogCheck.Evidence.COMPACTED;
-        assertThat(afterGapAtTheLastRecord(read.get(3))).isEqualTo(State.SAME);
+    void orTheTopicIsCompactedAndItsLastRecordThatIsLeftWasRead() {
+        compacted = true;
+        assertThat(afterGapAtTheLastRecord(read.get(0), read.get(3))).isEqualTo(State.SAME);
         assertThat(check.isUnproven()).isTrue();
     }
 
     @Test
-    void expectedToFailARestoredCompactedLogWithOldTimestampsIsNotReadOn() {
-        withoutWitness = LogCheck.Evidence.COMPACTED;
-        State after = afterGapAtTheLastRecord(record(1, 40, "of another log"));
-        assertThatThrownBy(() -> assertThat(after).isNotEqualTo(State.SAME)).isInstanceOf(AssertionError.class);
+    void orHasNoneLeft() {
+        compacted = true;
+        assertThat(afterGapAtTheLastRecord()).isEqualTo(State.SAME);
+    }
+
+    @Test
+    void aRestoredCompactedLogWithOldTimestampsIsNotReadOn() {
+        compacted = true;
+        assertThat(afterGapAtTheLastRecord(read.get(3), record(1, 40, "of another log"))).isEqualTo(State.UNVERIFIED);
+    }
+
+    @Test
+    void theLastRecordThatIsLeftDecidesWhereverItLies() {
+        for (int last = 1; last < read.size(); last++) {
+            log = List.of(record(1, 2, "never read"), read.get(last));
+            assertThat(leftOver.hasOnlyRead(state.tail(), 0)).isTrue();
+            log = List.of(read.get(last - 1), record(1, 30 + last, "of another log"));
+            assertThat(leftOver.hasOnlyRead(state.tail(), 0)).isFalse();
+        }
+    }
+
+    @Test
+    void aHotKeyDoesNotPushOutAColdOne() {
+        ReadTail tail = state.tail();
+        for (long offset = 60; offset < 1000; offset++) tail = tail.with(List.of(record(1, offset, 1700, CREATE_TIME, "hot", "read")));
+        assertThat(tail.vouchesFor(read.getFirst())).isTrue();
+    }
+
+    @Test
+    void expectedToFailACompactedLogIsReadOnThoughManyKeysHaveComeAgain() {
+        log = List.of(read.getFirst());
+        boolean readsOn = leftOver.hasOnlyRead(state.tail().with(manyKeys(CREATE_TIME)), 0);
+        assertThatThrownBy(() -> assertThat(readsOn).isTrue()).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void theBrokersClockVouchesForAnyRecordFromBeforeTheLast() {
+        ReadTail tail = state.tail().with(manyKeys(LOG_APPEND_TIME));
+        assertThat(tail.vouchesFor(record(1, 5, 1700, LOG_APPEND_TIME, "old", "read"))).isTrue();
+        assertThat(tail.vouchesFor(record(1, 5, 1701, LOG_APPEND_TIME, "old", "of another log"))).isFalse();
+        assertThat(tail.vouchesFor(record(1, 5, "of another log"))).isFalse();
+    }
+
+    @Test
+    void keysGiveWayToALongHistoryOfFields() {
+        ReadTail tail = state.tail().with(manyKeys(CREATE_TIME));
+        var fields = new FieldHistory(1, Collections.nCopies(150, 7), 0, List.of());
+        StreamState stored = new PartitionState("id", state.next(), false, tail, state.history(), state.backfill(), fields).toStreamState();
+
+        assertThat(stored.bytes()).hasSizeLessThanOrEqualTo(StreamState.MAX_BYTES);
+        assertThat(PartitionState.of(stored).fields()).isEqualTo(fields);
+        assertThat(PartitionState.of(stored).tail().keys().entries()).startsWith(tail.keys().entries().getFirst());
+    }
+
+    private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> manyKeys(TimestampType type) {
+        return LongStream.range(60, 60 + LastKeys.KEYS).mapToObj(offset -> record(1, offset, 1700, type, "key" + offset, "read")).toList();
     }
 
     @Test
@@ -177,15 +237,20 @@ class LogCheckTest {
 
     private static ConsumerRecord<ByteBuffer, ByteBuffer> record(
             int leaderEpoch, long offset, long millis, String value) {
+        return record(leaderEpoch, offset, millis, CREATE_TIME, "key" + offset, value);
+    }
+
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(
+            int leaderEpoch, long offset, long millis, TimestampType type, String key, String value) {
         return new ConsumerRecord<>(
                 "clicks",
                 0,
                 offset,
                 millis,
-                TimestampType.CREATE_TIME,
+                type,
                 0,
                 0,
-                null,
+                ByteBuffer.wrap(key.getBytes(UTF_8)),
                 ByteBuffer.wrap(value.getBytes(UTF_8)),
                 new RecordHeaders(),
                 Optional.of(leaderEpoch));

@@ -7,15 +7,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
 
 /** A source whose broker loses records or goes back to a snapshot. */
@@ -70,26 +72,61 @@ class LostLogTest extends KafkaFixture {
         awaitEvents(0, LongStream.rangeClosed(1, 3));
     }
 
+    /** The record that compaction leaves is not among the last eight. */
     @Test
     void aCompactedTopicGoesOnByItself() throws Exception {
+        createCompactedTopic();
+        sendKeyed("cold", 1);
+        sendHotKeys(2);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 11));
+        stopReading();
+        client.session().sync();
+        sendHotKeys(12);
+        compactBefore(11, 22);
+
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 22));
+    }
+
+    /** Both logs have the same leader epochs, and the same keys come again. The record that would be skipped has an old timestamp. */
+    @Test
+    void aCompactedTopicThatWasRestoredAndHasCaughtUpUnseenWaitsForTheOperator() throws Exception {
+        createCompactedTopic();
+        Path snapshot = folder.resolve("compacted");
+        whileBrokerIsDown(() -> PathUtils.copyDirectory(broker.data(), snapshot));
+        long oldMillis = System.currentTimeMillis();
+        sendKeyed("cold", 1);
+        sendHotKeys(2);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 11));
+        stopReading();
+
+        whileBrokerIsDown(() -> {
+            PathUtils.deleteDirectory(broker.data());
+            return Files.move(snapshot, broker.data());
+        });
+        producer.send(new ProducerRecord<>(topic, 0, oldMillis, "cold", event(0, 12).value())).get();
+        sendHotKeys(13);
+        sendHotKeys(23);
+        compactBefore(11, 33);
+
+        deploy();
+        awaitProblem("kafka.events.unverified=read");
+        awaitEvents(0, LongStream.rangeClosed(1, 11));
+    }
+
+    private void createCompactedTopic() throws Exception {
         broker.admin()
                 .createTopics(List.of(new NewTopic(topic, 1, (short) 1)
                         .configs(Map.of(
                                 "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"))))
                 .all()
                 .get();
-        for (int number = 1; number <= 10; number++) sendKeyed("key" + number, number);
-        deploy();
-        awaitEvents(0, LongStream.rangeClosed(1, 10));
-        stopReading();
-        client.session().sync();
-        for (int number = 1; number <= 10; number++) sendKeyed("key" + number, 10 + number);
-        Thread.sleep(10); // The next record begins a segment, so that the earlier ones can be compacted.
-        sendKeyed("new", 21);
-        soon().until(() -> firstOffset() == 10);
+    }
 
-        deploy();
-        awaitEvents(0, LongStream.rangeClosed(1, 21));
+    private void sendHotKeys(long firstNumber) throws Exception {
+        for (int key = 0; key < 10; key++) sendKeyed("hot" + key, firstNumber + key);
     }
 
     private void sendKeyed(String key, long number) throws Exception {
@@ -97,13 +134,20 @@ class LostLogTest extends KafkaFixture {
                 .get();
     }
 
-    private long firstOffset() throws Exception {
+    /** Sends the event of that number, and waits until only the first record is left before that offset. */
+    private void compactBefore(long offset, long number) throws Exception {
+        Thread.sleep(10); // The next record begins a segment, so that the earlier ones can be compacted.
+        sendKeyed("new", number);
         var partition = new TopicPartition(topic, 0);
-        return broker.admin()
-                .listOffsets(Map.of(partition, OffsetSpec.forTimestamp(0)))
-                .partitionResult(partition)
-                .get()
-                .offset();
+        var bytes = new ByteArrayDeserializer();
+        try (var consumer = new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", broker.address()), bytes, bytes)) {
+            consumer.assign(List.of(partition));
+            soon().until(() -> {
+                consumer.seek(partition, 1);
+                var records = consumer.poll(Duration.ofSeconds(1)).records(partition);
+                return !records.isEmpty() && records.getFirst().offset() == offset;
+            });
+        }
     }
 
     private void crashBroker(long keptBytes) throws Exception {
