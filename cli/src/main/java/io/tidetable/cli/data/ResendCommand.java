@@ -83,7 +83,7 @@ public final class ResendCommand extends OneJobCommand {
     @Option(
             names = "--out-of-order",
             description =
-                    "Also send letters that may undo something newer, such as a table's changes, which then come after the row's later changes.")
+                    "Also send letters that may undo something newer, such as a table's changes or undecoded Kafka records, which then come after their keys' later ones.")
     private boolean outOfOrder;
 
     @Option(
@@ -230,6 +230,8 @@ public final class ResendCommand extends OneJobCommand {
             ReleasedBatch.Letter held = letter.held();
             return Optional.of(Resent.entryOf(key, held.stage(), letter.taker(), held.record(), outOfOrder));
         }
+        // Its partition has been read on since, so the record would come after its key's later ones.
+        if (!outOfOrder) return Optional.empty();
         var resent = new Resent(key, letter.stage(), letter.taker(), BatchKind.KAFKA_RECORDS);
         return decoder(client, letter).map(decoder -> {
             decoder.batch().clear();

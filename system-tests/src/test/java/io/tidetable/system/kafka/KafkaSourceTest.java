@@ -284,7 +284,10 @@ class KafkaSourceTest extends KafkaFixture {
                 .contains("kafka.events.envelope=payload", "\"headers\":{\"kind\":\"view\"},\"value\":\"{bad\"");
 
         deploy("envelope", "payload", "field.viewer", "key", "field.type", "header:kind", "field.ts", "timestamp");
-        Run.on(cluster, "dead-letters", "resend").json();
+        Run kept = Run.on(cluster, "dead-letters", "resend");
+        assertThat(kept.json().get("kept").asInt()).isEqualTo(3);
+        assertThat(kept.err()).contains("--stage '(decode)' --out-of-order");
+        Run.on(cluster, "dead-letters", "resend", "--out-of-order").json();
         awaitEvents(0, LongStream.rangeClosed(1, 3));
         producer.send(new ProducerRecord<>(topic, 0, 4L, topic + "-0", "\0\0\0\0\7" + payload.formatted(4), view))
                 .get();
@@ -336,7 +339,7 @@ class KafkaSourceTest extends KafkaFixture {
                 .get();
         awaitEvents(0, LongStream.rangeClosed(0, 3));
         awaitProblem("offset 3: the record seems misnamed");
-        Run.on(cluster, "dead-letters", "resend");
+        Run.on(cluster, "dead-letters", "resend", "--out-of-order");
         awaitEvents(0, LongStream.of(0, 0, 1, 2, 3));
         soon().until(() -> client.status().join().healthy());
         soon().untilAsserted(() -> assertThat(metrics())
@@ -368,7 +371,7 @@ class KafkaSourceTest extends KafkaFixture {
         awaitEvents(1, LongStream.of(1, 2, 4, 5, 6));
         awaitProblem("partition 1, offset 2: the record seems misnamed");
 
-        Run.on(cluster, "dead-letters", "resend");
+        Run.on(cluster, "dead-letters", "resend", "--stage", "(decode)", "--out-of-order");
         soon().until(() -> client.status().join().healthy());
         assertThat(client.session().get("viewers", topic + "-1").row())
                 .isNotNull()

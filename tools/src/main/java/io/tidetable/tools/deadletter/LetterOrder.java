@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Explains why the cluster has kept a letter that was sent without {@code --out-of-order}. The running job's plan decides that. */
+/** Explains why a letter stays without {@code --out-of-order}. The running job's plan decides that for all but undecoded Kafka records. */
 public final class LetterOrder {
     private static final String FOLLOWED = "another job's output";
 
@@ -19,6 +19,7 @@ public final class LetterOrder {
 
     /** Empty if its order cannot be the reason. */
     public static Optional<String> doubt(DeadLetter letter, Catalog catalog) {
+        if (letter.undecoded()) return Optional.of("they " + advice("a Kafka topic", letter));
         List<Feed> followed = catalog.feeds().followed();
         if (followed.stream().anyMatch(feed -> feed.source().equals(letter.taker())))
             return Optional.of("they " + advice(FOLLOWED, letter));
