@@ -36,7 +36,6 @@ No tester has tried these later fixes.
 ## Seen, and not followed up
 
 - A trial restore beside the first cluster points at that cluster's sink topic, and its `status` does not say that the start which it offers stops the first cluster's sink.
-- A sink that a restore has taken over says that the brokers have no cursor, and offers `oldest`. By the code, that writes its records again.
 - `ignores` misses CSV columns that are spelt differently from the name, and `formerly` is refused on a key or time field in event time.
 - A CSV file with a key called `sum` or `total` is refused whole.
 - Health took 97 s to return after two disks were emptied.

@@ -20,12 +20,16 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
  * earlier sink wrote records from after the backup, this cluster may make those again, so the start must accept repeats.
  * If the earlier sink passed records without writing them, the start must accept that too.
  *
+ * <p>A sink that a restore has taken over has written records of its own, and so may its heir have. So its start must accept repeats.
+ *
+ * @param takenOver whether another cluster's sink has stopped this one since it turned to its own cluster's records
  * @param committed asks the brokers where such a sink stood
  */
 record SinkStart(
         SinkSettings settings,
         SinkStreams streams,
         Inheritance inheritance,
+        boolean takenOver,
         BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
     private static final String REPEAT = "+repeat", MISSED = "+missed";
 
@@ -36,7 +40,9 @@ record SinkStart(
         String where = named.replace(REPEAT, "").replace(MISSED, "");
         boolean inherits = where.isEmpty() || where.equals("oldest");
         Optional<SinkProgress> gaps = inherits ? predecessorsGaps() : Optional.empty();
-        boolean repeats = !topicIsNew && predecessorWentPastBackup();
+        boolean pastBackup = !topicIsNew && predecessorWentPastBackup();
+        boolean repeats = pastBackup || (takenOver && !topicIsNew);
+        if (repeats && !pastBackup && !named.contains(REPEAT)) throw new IllegalStateException(objectionAfterTakeover(named, used));
         if ((repeats && !named.contains(REPEAT)) || (gaps.isPresent() && !named.contains(MISSED)))
             throw new IllegalStateException(objection(repeats, gaps, used));
         if (where.equals("oldest")) return inherited(OutputCursor.oldest());
@@ -68,6 +74,13 @@ record SinkStart(
             // Then the sink cannot start from that cursor either.
             return Optional.empty();
         }
+    }
+
+    private String objectionAfterTakeover(String named, long used) {
+        return ("the sink of another cluster has taken it over, as after a restore. If that cluster replaces this one, stop this one."
+                        + " Otherwise name a new topic, or take the topic back, which stops the other sink: deploy with %s=WHERE%s%s where"
+                        + " WHERE is now or an epoch. The records that either sink has written from there on come twice%s")
+                .formatted(settings.startParameter(), REPEAT, id(used), named.isEmpty() ? "" : ", and the start that was given does not accept that");
     }
 
     private String objection(boolean repeats, Optional<SinkProgress> gaps, long used) {

@@ -1,5 +1,6 @@
 package io.tidetable.kafka.sink;
 
+import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.Objections;
@@ -109,9 +110,10 @@ final class SinkWriter implements AutoCloseable {
     }
 
     private SinkProgress resume(KafkaConsumer<?, ?> consumer) {
-        var chooser = new SinkStart(settings, streams, inheritance, this::progressOf);
         transactions.requireRealCoordinator(consumer);
-        SinkProgress found = committed(consumer, settings.topic())
+        Optional<OffsetAndMetadata> saved = committed(consumer, settings.topic());
+        var chooser = new SinkStart(settings, streams, inheritance, saved.filter(this::isTakenOver).isPresent(), this::progressOf);
+        SinkProgress found = saved
                 .filter(offset -> !SinkProgress.isHandedOver(offset))
                 .flatMap(SinkProgress::parse)
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
@@ -122,6 +124,13 @@ final class SinkWriter implements AutoCloseable {
                 .orElseGet(() -> begin(chooser, consumer));
         chooser.useUp();
         return found;
+    }
+
+    /** A cursor that is still among a predecessor's records says exactly where to go on, whoever has moved it. */
+    private boolean isTakenOver(OffsetAndMetadata saved) {
+        Optional<OutputCursor> cursor = SinkProgress.parse(saved).map(SinkProgress::cursor);
+        if (cursor.filter(inheritance::covers).isPresent()) return false;
+        return SinkProgress.isHandedOver(saved) || cursor.filter(each -> !SinkPages.isOwn(each, cluster)).isPresent();
     }
 
     private SinkProgress begin(SinkStart chooser, KafkaConsumer<?, ?> consumer) {
