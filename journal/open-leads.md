@@ -4,8 +4,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible loss or wrong answers, only read
 
-- A deploy samples only the first and the newest records of a Kafka topic. Records in between that lack a field, and have an unknown name, become dead letters. `resend` then applies them after their keys' later records, without asking for `--out-of-order`, which is wrong for a topic of states.
-- A sink that a restore has taken over is offered the start `oldest`, which would write its records again. [The first checks of 0.9.0](first-checks-of-0.9.md#seen-and-not-followed-up) have smaller leads.
+- [The first checks of 0.9.0](first-checks-of-0.9.md#seen-and-not-followed-up) have smaller leads.
 - Jedis's `scanIteration` scans replicas too, and so gets each key once for each node. The manual says to scan in plain mode.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - `erase` does not search other rows' fields, and says so.
