@@ -42,7 +42,8 @@ record SinkStart(
         Optional<SinkProgress> gaps = inherits ? predecessorsGaps() : Optional.empty();
         boolean pastBackup = !topicIsNew && predecessorWentPastBackup();
         boolean repeats = pastBackup || (takenOver && !topicIsNew);
-        if (repeats && !pastBackup && !named.contains(REPEAT)) throw new IllegalStateException(objectionAfterTakeover(named, used));
+        if (repeats && !pastBackup && !named.contains(REPEAT))
+            throw new IllegalStateException(objectionAfterTakeover(named, used));
         if ((repeats && !named.contains(REPEAT)) || (gaps.isPresent() && !named.contains(MISSED)))
             throw new IllegalStateException(objection(repeats, gaps, used));
         if (where.equals("oldest")) return inherited(OutputCursor.oldest());
@@ -80,7 +81,11 @@ record SinkStart(
         return ("the sink of another cluster has taken it over, as after a restore. If that cluster replaces this one, stop this one."
                         + " Otherwise name a new topic, or take the topic back, which stops the other sink: deploy with %s=WHERE%s%s where"
                         + " WHERE is now or an epoch. The records that either sink has written from there on come twice%s")
-                .formatted(settings.startParameter(), REPEAT, id(used), named.isEmpty() ? "" : ", and the start that was given does not accept that");
+                .formatted(
+                        settings.startParameter(),
+                        REPEAT,
+                        id(used),
+                        named.isEmpty() ? "" : ", and the start that was given does not accept that");
     }
 
     private String objection(boolean repeats, Optional<SinkProgress> gaps, long used) {

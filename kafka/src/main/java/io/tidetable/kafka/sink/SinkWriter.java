@@ -112,9 +112,9 @@ final class SinkWriter implements AutoCloseable {
     private SinkProgress resume(KafkaConsumer<?, ?> consumer) {
         transactions.requireRealCoordinator(consumer);
         Optional<OffsetAndMetadata> saved = committed(consumer, settings.topic());
-        var chooser = new SinkStart(settings, streams, inheritance, saved.filter(this::isTakenOver).isPresent(), this::progressOf);
-        SinkProgress found = saved
-                .filter(offset -> !SinkProgress.isHandedOver(offset))
+        var chooser = new SinkStart(
+                settings, streams, inheritance, saved.filter(this::isTakenOver).isPresent(), this::progressOf);
+        SinkProgress found = saved.filter(offset -> !SinkProgress.isHandedOver(offset))
                 .flatMap(SinkProgress::parse)
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
                 // since.
@@ -130,7 +130,8 @@ final class SinkWriter implements AutoCloseable {
     private boolean isTakenOver(OffsetAndMetadata saved) {
         Optional<OutputCursor> cursor = SinkProgress.parse(saved).map(SinkProgress::cursor);
         if (cursor.filter(inheritance::covers).isPresent()) return false;
-        return SinkProgress.isHandedOver(saved) || cursor.filter(each -> !SinkPages.isOwn(each, cluster)).isPresent();
+        return SinkProgress.isHandedOver(saved)
+                || cursor.filter(each -> !SinkPages.isOwn(each, cluster)).isPresent();
     }
 
     private SinkProgress begin(SinkStart chooser, KafkaConsumer<?, ?> consumer) {

@@ -71,7 +71,8 @@ public final class Brokers implements AutoCloseable {
                             .get(partition);
             // That may be a transaction's marker, an aborted record, or one from before the reading began.
             if (newer != null) next = Math.clamp(newer.offset(), tail.datedFrom(), next);
-            long beginning = Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), patience).get(partition));
+            long beginning = Objects.requireNonNull(
+                    consumer.beginningOffsets(List.of(partition), patience).get(partition));
             next = Math.max(next, beginning);
             consumer.assign(List.of(partition));
             consumer.seek(partition, next);
@@ -87,10 +88,13 @@ public final class Brokers implements AutoCloseable {
             CompactedLog log = (from, end) -> {
                 consumer.seek(partition, from);
                 List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = List.of();
-                while (records.isEmpty() && consumer.position(partition) < end) records = fetch(consumer, bytes, partition);
+                while (records.isEmpty() && consumer.position(partition) < end)
+                    records = fetch(consumer, bytes, partition);
                 return records.stream().findFirst().filter(record -> record.offset() < end);
             };
-            return isCompacted(settings) && log.hasOnlyRead(tail, beginning) ? LogCheck.Evidence.COMPACTED : LogCheck.Evidence.NONE;
+            return isCompacted(settings) && log.hasOnlyRead(tail, beginning)
+                    ? LogCheck.Evidence.COMPACTED
+                    : LogCheck.Evidence.NONE;
         }
     }
 
@@ -100,7 +104,8 @@ public final class Brokers implements AutoCloseable {
         long from = consumer.position(partition);
         bytes.renew();
         var records = consumer.poll(Duration.ofMillis(TIMEOUT_MILLIS)).records(partition);
-        if (consumer.position(partition) == from) throw new TimeoutException("the leader of " + partition + " sends no records");
+        if (consumer.position(partition) == from)
+            throw new TimeoutException("the leader of " + partition + " sends no records");
         return records;
     }
 

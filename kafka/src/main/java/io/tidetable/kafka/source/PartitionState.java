@@ -55,7 +55,9 @@ record PartitionState(
                         List.of(new RecordFingerprint(last.offset(), last.checksum(), true)),
                         marks.datedFrom(),
                         marks.newestMillis(),
-                        false, LastKeys.NONE, 0))
+                        false,
+                        LastKeys.NONE,
+                        0))
                 .orElse(ReadTail.NONE);
         return new PartitionState(
                 topicId,
@@ -101,6 +103,7 @@ record PartitionState(
     StreamState toStreamState() {
         byte[] bytes = CODEC.encode(this);
         if (bytes.length <= StreamState.MAX_BYTES || tail.keys().entries().isEmpty()) return new StreamState(bytes);
-        return new PartitionState(topicId, next, withAborted, tail.withFewerKeys(), history, backfill, fields).toStreamState();
+        return new PartitionState(topicId, next, withAborted, tail.withFewerKeys(), history, backfill, fields)
+                .toStreamState();
     }
 }

@@ -18,8 +18,13 @@ import org.apache.kafka.common.record.TimestampType;
  * @param whole whether no record was read after these, so that the next records can be added to them
  * @param appendedMillis the last record's timestamp if the broker's clock gave it, or else 0
  */
-record ReadTail(List<RecordFingerprint> recent, long datedFrom, long newestMillis, boolean whole,
-        @Since(Format.V8) LastKeys keys, @Since(Format.V8) long appendedMillis) {
+record ReadTail(
+        List<RecordFingerprint> recent,
+        long datedFrom,
+        long newestMillis,
+        boolean whole,
+        @Since(Format.V8) LastKeys keys,
+        @Since(Format.V8) long appendedMillis) {
     static final ReadTail NONE = new ReadTail(List.of(), Long.MAX_VALUE, 0, false, LastKeys.NONE, 0);
 
     static final int RECENT_RECORDS = 8;
@@ -36,7 +41,12 @@ record ReadTail(List<RecordFingerprint> recent, long datedFrom, long newestMilli
         long newest = whole ? newestMillis : 0;
         for (var record : records) newest = Math.max(newest, record.timestamp());
         return new ReadTail(
-                List.copyOf(lastOf(all)), whole ? datedFrom : records.getFirst().offset(), newest, true, keys.with(records), isBrokersTime(records.getLast()) ? records.getLast().timestamp() : 0);
+                List.copyOf(lastOf(all)),
+                whole ? datedFrom : records.getFirst().offset(),
+                newest,
+                true,
+                keys.with(records),
+                isBrokersTime(records.getLast()) ? records.getLast().timestamp() : 0);
     }
 
     /** For a reader that may see other records than the one before it did. Only the last record still says anything. */
@@ -50,7 +60,9 @@ record ReadTail(List<RecordFingerprint> recent, long datedFrom, long newestMilli
 
     /** Whether that record is sure to be of the log that was read. A restore comes after the last record's append. */
     boolean vouchesFor(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        return includes(record) || keys.includes(record) || (isBrokersTime(record) && record.timestamp() <= appendedMillis);
+        return includes(record)
+                || keys.includes(record)
+                || (isBrokersTime(record) && record.timestamp() <= appendedMillis);
     }
 
     private static boolean isBrokersTime(ConsumerRecord<?, ?> record) {

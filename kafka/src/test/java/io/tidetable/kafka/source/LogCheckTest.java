@@ -36,7 +36,9 @@ class LogCheckTest {
     /** What Kafka has now before offset 60. */
     private List<ConsumerRecord<ByteBuffer, ByteBuffer>> log = read;
 
-    private final CompactedLog leftOver = (from, end) -> log.stream().filter(record -> record.offset() >= from && record.offset() < end).findFirst();
+    private final CompactedLog leftOver = (from, end) -> log.stream()
+            .filter(record -> record.offset() >= from && record.offset() < end)
+            .findFirst();
 
     private boolean compacted;
 
@@ -132,7 +134,8 @@ class LogCheckTest {
     @Test
     void aRestoredCompactedLogWithOldTimestampsIsNotReadOn() {
         compacted = true;
-        assertThat(afterGapAtTheLastRecord(read.get(3), record(1, 40, "of another log"))).isEqualTo(State.UNVERIFIED);
+        assertThat(afterGapAtTheLastRecord(read.get(3), record(1, 40, "of another log")))
+                .isEqualTo(State.UNVERIFIED);
     }
 
     @Test
@@ -148,7 +151,8 @@ class LogCheckTest {
     @Test
     void aHotKeyDoesNotPushOutAColdOne() {
         ReadTail tail = state.tail();
-        for (long offset = 60; offset < 1000; offset++) tail = tail.with(List.of(record(1, offset, 1700, CREATE_TIME, "hot", "read")));
+        for (long offset = 60; offset < 1000; offset++)
+            tail = tail.with(List.of(record(1, offset, 1700, CREATE_TIME, "hot", "read")));
         assertThat(tail.vouchesFor(read.getFirst())).isTrue();
     }
 
@@ -162,8 +166,10 @@ class LogCheckTest {
     @Test
     void theBrokersClockVouchesForAnyRecordFromBeforeTheLast() {
         ReadTail tail = state.tail().with(manyKeys(LOG_APPEND_TIME));
-        assertThat(tail.vouchesFor(record(1, 5, 1700, LOG_APPEND_TIME, "old", "read"))).isTrue();
-        assertThat(tail.vouchesFor(record(1, 5, 1701, LOG_APPEND_TIME, "old", "of another log"))).isFalse();
+        assertThat(tail.vouchesFor(record(1, 5, 1700, LOG_APPEND_TIME, "old", "read")))
+                .isTrue();
+        assertThat(tail.vouchesFor(record(1, 5, 1701, LOG_APPEND_TIME, "old", "of another log")))
+                .isFalse();
         assertThat(tail.vouchesFor(record(1, 5, "of another log"))).isFalse();
     }
 
@@ -171,15 +177,20 @@ class LogCheckTest {
     void keysGiveWayToALongHistoryOfFields() {
         ReadTail tail = state.tail().with(manyKeys(CREATE_TIME));
         var fields = new FieldHistory(1, Collections.nCopies(150, 7), 0, List.of());
-        StreamState stored = new PartitionState("id", state.next(), false, tail, state.history(), state.backfill(), fields).toStreamState();
+        StreamState stored = new PartitionState(
+                        "id", state.next(), false, tail, state.history(), state.backfill(), fields)
+                .toStreamState();
 
         assertThat(stored.bytes()).hasSizeLessThanOrEqualTo(StreamState.MAX_BYTES);
         assertThat(PartitionState.of(stored).fields()).isEqualTo(fields);
-        assertThat(PartitionState.of(stored).tail().keys().entries()).startsWith(tail.keys().entries().getFirst());
+        assertThat(PartitionState.of(stored).tail().keys().entries())
+                .startsWith(tail.keys().entries().getFirst());
     }
 
     private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> manyKeys(TimestampType type) {
-        return LongStream.range(60, 60 + LastKeys.KEYS).mapToObj(offset -> record(1, offset, 1700, type, "key" + offset, "read")).toList();
+        return LongStream.range(60, 60 + LastKeys.KEYS)
+                .mapToObj(offset -> record(1, offset, 1700, type, "key" + offset, "read"))
+                .toList();
     }
 
     @Test

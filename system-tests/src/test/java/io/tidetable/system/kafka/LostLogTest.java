@@ -106,7 +106,9 @@ class LostLogTest extends KafkaFixture {
             PathUtils.deleteDirectory(broker.data());
             return Files.move(snapshot, broker.data());
         });
-        producer.send(new ProducerRecord<>(topic, 0, oldMillis, "cold", event(0, 12).value())).get();
+        producer.send(new ProducerRecord<>(
+                        topic, 0, oldMillis, "cold", event(0, 12).value()))
+                .get();
         sendHotKeys(13);
         sendHotKeys(23);
         compactBefore(11, 33);
@@ -140,7 +142,8 @@ class LostLogTest extends KafkaFixture {
         sendKeyed("new", number);
         var partition = new TopicPartition(topic, 0);
         var bytes = new ByteArrayDeserializer();
-        try (var consumer = new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", broker.address()), bytes, bytes)) {
+        try (var consumer =
+                new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", broker.address()), bytes, bytes)) {
             consumer.assign(List.of(partition));
             soon().until(() -> {
                 consumer.seek(partition, 1);

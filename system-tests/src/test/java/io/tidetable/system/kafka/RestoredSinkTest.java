@@ -157,7 +157,8 @@ class RestoredSinkTest extends KafkaFixture {
                 takeOver(second, heir, backup);
 
                 send(old, 100, 150);
-                String id = awaitProblem(old, "has taken it over").replaceFirst(".*start=WHERE\\+repeat(@\\S+).*", "$1");
+                String id =
+                        awaitProblem(old, "has taken it over").replaceFirst(".*start=WHERE\\+repeat(@\\S+).*", "$1");
                 deploy(old, Map.of(SINK + "start", "oldest" + id));
                 awaitProblem(old, "the start that was given does not accept that");
             }
