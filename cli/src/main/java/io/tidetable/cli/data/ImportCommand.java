@@ -10,6 +10,7 @@ import io.tidetable.tools.export.ImportedDeadlines;
 import io.tidetable.tools.export.ImportedExpiries;
 import io.tidetable.tools.export.ImportedRecords;
 import io.tidetable.tools.export.PackedRecords;
+import io.tidetable.tools.ingest.EventFile;
 import io.tidetable.tools.ingest.MissingFields;
 import io.tidetable.tools.input.InputOptions;
 import io.tidetable.tools.input.JsonLinesReader;
@@ -19,7 +20,9 @@ import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.Deadlines;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,13 +30,20 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
-        description = "Loads the JSON Lines of an export, gzipped or not. Each line replaces its row; other rows stay.")
+        description =
+                "Loads the JSON Lines of an export, or with --key CSV or flat JSON Lines. Each line replaces its row; other rows stay.")
 public final class ImportCommand extends OneTableCommand {
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table = "";
 
     @Parameters(index = "1", paramLabel = "FILE", description = "A file, or - for standard input.")
     private String file = "";
+
+    @Option(
+            names = "--key",
+            paramLabel = "COLUMN",
+            description = "Read the file as ingest does, with each row's key in this column or JSON member.")
+    private @Nullable String keyColumn;
 
     @Option(
             names = "--no-changes",
@@ -59,7 +69,7 @@ public final class ImportCommand extends OneTableCommand {
     private boolean ignoreExpiries;
 
     @Mixin
-    private InputOptions options = new InputOptions();
+    private EventFile flat = new EventFile();
 
     @Mixin
     private MissingFields missing = new MissingFields();
@@ -67,6 +77,12 @@ public final class ImportCommand extends OneTableCommand {
     @Override
     public void run(Tidetable client) throws IOException {
         if (changes && noChanges) throw new IllegalArgumentException("give either --changes or --no-changes");
+        if (keyColumn == null
+                && (flat.hasColumns() || file.toLowerCase(Locale.ROOT).matches(".*\\.[ct]sv(\\.gz)?")))
+            throw new IllegalArgumentException("name the column of the rows' keys, with --key COLUMN");
+        if (keyColumn != null && PackedRecords.areIn(table))
+            throw new IllegalArgumentException("table '" + table + "' takes only the lines of an export");
+        InputOptions options = flat.options();
         Remarks remarks = options.remarks(this::remark);
         ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
         Catalog catalog = client.map().catalog();
@@ -76,9 +92,15 @@ public final class ImportCommand extends OneTableCommand {
         try (Spool spool = newSpool(client.source(Catalog.IMPORT_PREFIX + table), catalog)) {
             JsonLinesReader.LineFormat format =
                     PackedRecords.areIn(table) ? new ImportedRecords(table, catalog, lines::add, remarks) : lines::add;
-            options.read(file, input -> new JsonLinesReader(format, spool, remarks).read(input));
+            if (keyColumn != null) flat.readRows(file, keyColumn, spool, remarks);
+            else options.read(file, input -> new JsonLinesReader(format, spool, remarks).read(input));
             if (spool.records() > 0)
-                missing.check(spool.source(), spool.namedFields(), Set.of(), remarks, "rename it in the file");
+                missing.check(
+                        spool.source(),
+                        spool.namedFields(),
+                        Set.of(),
+                        remarks,
+                        keyColumn == null ? "rename it in the file" : "use --column FIELD=NAME");
             if (lines.skippedDeadlines() && !restartLifetimes)
                 throw new IOException(
                         "the rows have expires_ms, but table '" + table + "' has no TTL. Nothing was sent."
@@ -113,7 +135,8 @@ public final class ImportCommand extends OneTableCommand {
     }
 
     private Spool newSpool(Schema source, Catalog catalog) throws IOException {
-        if (restartLifetimes || ImportedDeadlines.ttlMillis(catalog, table) == 0) return new Spool(source);
+        if (restartLifetimes || keyColumn != null || ImportedDeadlines.ttlMillis(catalog, table) == 0)
+            return new Spool(source);
         var spool = new Spool(new Schema(source.name(), source.number(), Deadlines.insert(source.fields(), 1)));
         spool.noteNamed(1);
         return spool;

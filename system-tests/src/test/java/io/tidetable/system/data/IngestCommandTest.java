@@ -1,6 +1,7 @@
 package io.tidetable.system.data;
 
 import static java.nio.charset.StandardCharsets.*;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.system.support.LedgerCluster;
@@ -88,12 +89,43 @@ class IngestCommandTest extends LedgerCluster {
         }
         assertThat(Path.of("gs:")).doesNotExist();
         Path out = Files.createDirectory(folder.resolve("out"));
-        for (String name : List.of("x.parquet", "x.CSV", "x.csv.gz", "x.jsonl.zst"))
+        for (String name : List.of("x.parquet.gz", "x.CSV", "x.csv.gz", "x.jsonl.zst"))
             assertThat(run("export", "totals", "-o", out.resolve(name)).error()).contains("only JSON Lines");
         assertThat(run("backup", out.resolve("x.tar.gz")).error()).contains("a backup is a folder");
         assertThat(run("restore", file("")).error()).contains("a backup is a folder");
         assertThat(out).isEmptyDirectory();
         run("export", "totals", "-o", out.resolve("totals.2027-01-31")).json();
+    }
+
+    @Test
+    void rowsComeInFromCsvOrFlatJsonAndGoOutAsParquet() throws IOException {
+        Path csv = Files.writeString(folder.resolve("rows.csv"), "\uFEFFUser ID;Sum;note\r\ncsv-ann;5;\"a;b\"\r\n");
+        assertThat(run("import", "totals", csv).error()).contains("--key COLUMN");
+        assertThat(run("import", "totals", csv, "--key", "user").error()).contains("no column for field 'user'");
+        run("import", "totals", csv, "--key", "User ID").json();
+        Path flat = file("{\"id\": \"flat-bob\", \"cents\": 7}\n");
+        run("import", "totals", flat, "--key", "id", "--column", "sum=cents").json();
+        assertThat(row("csv-ann").get("sum").asLong()).isEqualTo(5);
+        assertThat(row("csv-ann").get("note").asString()).isEqualTo("a;b");
+        assertThat(row("flat-bob").get("sum").asLong()).isEqualTo(7);
+
+        Path parquet = folder.resolve("totals.parquet");
+        long rows = run("export", "totals", "-o", folder.resolve("totals.jsonl"))
+                .json()
+                .get("rows")
+                .asLong();
+        assertThat(run("export", "totals", "--fields", "sum", "-o", parquet)
+                        .json()
+                        .get("rows")
+                        .asLong())
+                .isEqualTo(rows);
+        assertThat(Files.readString(parquet, ISO_8859_1))
+                .startsWith("PAR1")
+                .endsWith("PAR1")
+                .doesNotContain("vector");
+        assertThat(run("export", "totals", "--fields", "smu", "-o", parquet).error())
+                .contains("smu");
+        assertThat(run("export", "totals", "--format", "parquet").error()).contains("--output");
     }
 
     @Test

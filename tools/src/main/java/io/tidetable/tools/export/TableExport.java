@@ -6,6 +6,8 @@ import io.tidetable.client.TidetableException;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.storage.io.Durably;
 import io.tidetable.storage.io.Presence;
+import io.tidetable.tools.parquet.ParquetColumns;
+import io.tidetable.tools.parquet.ParquetRows;
 import io.tidetable.tools.text.Progress;
 import io.tidetable.wire.Catalog;
 import java.io.ByteArrayOutputStream;
@@ -15,13 +17,14 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
-/** Writes a snapshot's table as JSON Lines. Each page is formatted, and zipped, on the thread that fetched it. */
+/** Writes a snapshot's table as JSON Lines or Parquet. Each page is formatted, and zipped, on the thread that fetched it. */
 public final class TableExport {
     private static final int THREADS = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
 
@@ -52,15 +55,37 @@ public final class TableExport {
 
     public static long toFile(Source source, Path file) throws IOException {
         boolean zip = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-        if (Presence.attributes(file).filter(found -> !found.isRegularFile()).isPresent())
-            throw new IOException(file + " is not a regular file");
-        try (PartialFile partial = PartialFile.beside(file)) {
+        try (PartialFile partial = beside(file)) {
             OutputStream out = Channels.newOutputStream(partial.channel());
             if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
             long rows = write(source, out, zip ? TableExport::zipped : UnaryOperator.identity());
             Durably.replace(file, partial.path());
             return rows;
         }
+    }
+
+    /** As {@link #toFile}. The file's metadata has the epoch. */
+    public static long toParquet(Snapshot snapshot, String table, ParquetColumns columns, Path file)
+            throws IOException {
+        LongAdder rows = new LongAdder();
+        try (PartialFile partial = beside(file);
+                var parquet = new ParquetRows(columns, partial.path());
+                Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
+            snapshot.scan(table, THREADS, page -> {
+                long count = parquet.add(page);
+                rows.add(count);
+                progress.add(count);
+            });
+            parquet.finish(Map.of("tidetable.table", table, "tidetable.epoch", Long.toString(snapshot.epoch())));
+            Durably.replace(file, partial.path());
+        }
+        return rows.sum();
+    }
+
+    private static PartialFile beside(Path file) throws IOException {
+        if (Presence.attributes(file).filter(found -> !found.isRegularFile()).isPresent())
+            throw new IOException(file + " is not a regular file");
+        return PartialFile.beside(file);
     }
 
     public static long toStream(Snapshot snapshot, String table, OutputStream out) {

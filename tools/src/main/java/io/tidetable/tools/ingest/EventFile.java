@@ -10,6 +10,7 @@ import io.tidetable.tools.csv.HeaderSearch;
 import io.tidetable.tools.input.ColumnNames;
 import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Fingerprint;
+import io.tidetable.tools.input.Input;
 import io.tidetable.tools.input.InputOptions;
 import io.tidetable.tools.input.JsonLinesReader;
 import io.tidetable.tools.input.LineListener;
@@ -51,29 +52,53 @@ public final class EventFile {
         return options.remarks(say);
     }
 
+    public InputOptions options() {
+        return options;
+    }
+
+    /** Whether some field is to be read from another name. */
+    public boolean hasColumns() {
+        return !columns.isEmpty();
+    }
+
+    /** Reads a finished file for a table's import source, whose first field is the key. */
+    public void readRows(String file, String keyColumn, Spool spool, Remarks remarks) throws IOException {
+        Schema names = asNamedInFile(spool.source(), keyColumn);
+        options.read(file, input -> read(input, names, spool, remarks, LineListener.NONE));
+    }
+
     /** @param hashed the lengths of the starts that the fingerprint is to have */
     Content read(EventInput file, NavigableSet<Long> hashed, Spool spool, Remarks remarks, LineListener listener)
             throws IOException {
-        Schema names = asNamedInFile(spool.source());
+        Schema names = asNamedInFile(spool.source(), columns);
+        StringBuilder firstLine = new StringBuilder();
+        Fingerprint fingerprint = options.read(
+                file.name(),
+                file.file(),
+                hashed,
+                file.extent(),
+                input -> firstLine.append(read(input, names, spool, remarks, listener)));
+        return new Content(fingerprint, firstLine.toString());
+    }
+
+    /** Returns the first line that may be an event. */
+    private String read(Input input, Schema names, Spool spool, Remarks remarks, LineListener listener)
+            throws IOException {
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
-        StringBuilder firstLine = new StringBuilder();
-        Fingerprint fingerprint = options.read(file.name(), file.file(), hashed, file.extent(), input -> {
-            String start = input.peek(SNIFFED_BYTES);
-            Optional<CsvHeader> header =
-                    startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
-            firstLine.append(firstLine(start, header));
-            if (header.isPresent()) {
-                // The rows that a stream has may be older than a key that a deploy has added.
-                header.get().check(remarks.judgesAll() ? names : names.withoutRules(0, 0));
-                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), listener).read(input);
-            }
-            // The first line may be a comment or be cut, and is then a bad line like any other.
-            else if (startsAsJson(start) || start.contains("\n{"))
-                new JsonLinesReader(events, spool, remarks, listener).read(input);
-            else throw unknownFormat(names);
-        });
-        return new Content(fingerprint, firstLine.toString());
+        String start = input.peek(SNIFFED_BYTES);
+        Optional<CsvHeader> header =
+                startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
+        if (header.isPresent()) {
+            // The rows that a stream has may be older than a key that a deploy has added.
+            header.get().check(remarks.judgesAll() ? names : names.withoutRules(0, 0));
+            new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), listener).read(input);
+        }
+        // The first line may be a comment or be cut, and is then a bad line like any other.
+        else if (startsAsJson(start) || start.contains("\n{"))
+            new JsonLinesReader(events, spool, remarks, listener).read(input);
+        else throw unknownFormat(names);
+        return firstLine(start, header);
     }
 
     Fingerprint fingerprint(EventInput file, NavigableSet<Long> hashed) throws IOException {
@@ -112,7 +137,15 @@ public final class EventFile {
                 new Catalog.Field(name, field.type(), field.size(), field.choices(), field.least(), field.required()));
     }
 
-    private Schema asNamedInFile(Schema source) {
+    private Schema asNamedInFile(Schema source, String keyColumn) {
+        if (columns.containsKey(source.fields().getFirst().name()))
+            throw new IllegalArgumentException("name the key's column with --key, and not with --column");
+        Map<String, String> all = new LinkedHashMap<>(columns);
+        all.put(source.fields().getFirst().name(), keyColumn);
+        return asNamedInFile(source, all);
+    }
+
+    private static Schema asNamedInFile(Schema source, Map<String, String> columns) {
         List<Catalog.Field> fields = new ArrayList<>(source.fields());
         // A field that the job has dropped gives its column up to the field that is to be read from it.
         for (String column : columns.values())
