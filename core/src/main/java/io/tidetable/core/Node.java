@@ -117,6 +117,7 @@ public final class Node {
             case ToMember.State state -> membership.received(from, state);
             case ToMember.SenderCopy copy -> leadership.keep(copy);
             case ToMember.Hiccups hiccups -> leadership.keep(hiccups);
+            case ToMember.ProbationCopy copy -> leadership.keep(copy);
             case ToMember.Answer(long ticket, Reply reply) -> forwarder.answered(ticket, reply);
             case ToMember.Removed removed -> {
                 if (removed.incarnation() == incarnation) context.host().restart("removed from the cluster");

@@ -12,6 +12,7 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.message.ToHotRowCache;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.message.ToMember;
+import io.tidetable.core.message.ToProbe;
 import io.tidetable.core.message.ToReplicator;
 import io.tidetable.core.read.OwnReads;
 import io.tidetable.core.read.Reads;
@@ -38,6 +39,7 @@ final class Roles {
     private final UpdateRole log;
     private final EpochRole epochs;
     private final UpkeepRole upkeep;
+    private final ProbeRole probes;
     private final HeartbeatRole heartbeats;
     private final RequestRouter router;
 
@@ -64,13 +66,14 @@ final class Roles {
         log = new UpdateRole(context, lease, rows);
         epochs = new EpochRole(context, lease, rows, log, this::reconcile);
         upkeep = new UpkeepRole(context, rows, log);
+        probes = new ProbeRole(context);
         heartbeats = new HeartbeatRole(context, lease.spread(), this::heartbeat);
         epochs.ingest.onReport(heartbeats::accompany);
         epochs.executor.onPrepared(() -> {
             reading.reportPools();
             heartbeats.accompany();
         });
-        roles = List.of(rows, reading, log, epochs, upkeep, heartbeats);
+        roles = List.of(rows, reading, log, epochs, upkeep, probes, heartbeats);
         var ownReads = new OwnReads(context, reading.reads, log.logs, log.copies, log.hidden);
         router = new RequestRouter(
                 context, reading.reads, ownReads, reading.hotRowCache, reading.scans, log.updates, epochs.ingest);
@@ -173,6 +176,7 @@ final class Roles {
                 if (message instanceof ToLog.Fenced) epochs.executor.advance();
             }
             case ToReplicator message -> rows.replicator.receive(from, message);
+            case ToProbe message -> probes.receive(from, message);
             case ToHotRowCache.Borrow borrow -> router.handle(borrow.read(), reading.hotRowCache.borrower(from));
             case ToHotRowCache.Lent lent -> reading.hotRowCache.lent(lent.reply());
             case ToController _, ToMember _ ->

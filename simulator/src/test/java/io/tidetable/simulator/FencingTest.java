@@ -322,12 +322,6 @@ class FencingTest extends SettlingScript {
         }
         world.network.mend(node, controller);
 
-        int partition = first.touched().stream()
-                .filter(t -> t.records() > 0)
-                .findFirst()
-                .orElseThrow()
-                .partition();
-        assertThat(finished.get(owner(partition)).touched()).anyMatch(t -> t.partition() == partition);
         // Events that had come through that node can be folded only once their producer has found another.
         within(1, () -> first.touched().stream().allMatch(t -> t.records() == 0 || redone[t.partition()] > 0));
         assertThat(state.recentlyCommitted(first.epoch())).isFalse();

@@ -132,7 +132,12 @@ class ScenariosTest extends SettlingScript {
 
         Server far = follower();
         far.handicaps.trafficClassDelayNanos[TrafficClass.PROMPT.ordinal()] = 120 * MILLI;
-        world.timeline.runFor(3 * SECOND);
+        world.timeline.runFor(SECOND);
+        trial.clients.stop();
+
+        within(2, () -> trial.clients.unfinished() == 0);
+        assertThat(state.nodes().fenced()).as("no fence has helped").isEmpty();
+        far.handicaps.trafficClassDelayNanos[TrafficClass.PROMPT.ordinal()] = 0;
     }
 
     @Test

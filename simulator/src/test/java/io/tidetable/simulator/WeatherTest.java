@@ -65,7 +65,7 @@ class WeatherTest {
     /** Several kills, since one may hit a node that has no producer. */
     private static double staleUnderKills(String setting) {
         Climate climate = Climate.of(List.of("partitions=2", "record=0", setting));
-        return Weather.measure(5, 14, Kind.QUICK_KILLS, climate).service().stalePercent();
+        return Weather.measure(5, 26, Kind.QUICK_KILLS, climate).service().stalePercent();
     }
 
     @Test

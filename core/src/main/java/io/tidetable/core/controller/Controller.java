@@ -17,6 +17,7 @@ import io.tidetable.core.controller.membership.Admissions;
 import io.tidetable.core.controller.membership.Fencing;
 import io.tidetable.core.controller.membership.Leases;
 import io.tidetable.core.controller.membership.Outage;
+import io.tidetable.core.controller.membership.Probation;
 import io.tidetable.core.controller.membership.Resignation;
 import io.tidetable.core.controller.placement.Balancer;
 import io.tidetable.core.controller.placement.DamagedCopies;
@@ -36,7 +37,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.codec.Format;
-import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +57,7 @@ final class Controller {
     private final ClusterState state;
     private final OwnPauses pauses;
     private final HeartbeatTracker tracker;
+    private final TaskTimes tasks;
     private final MissingSenders missing;
     private final Freshness freshness;
     private final Leases leases;
@@ -80,7 +81,12 @@ final class Controller {
     private long proposedNanos;
     private boolean installed;
 
-    Controller(LeaderContext context, SenderDirectory senders, ToMember.Hiccups hiccups, long inheritedFreshNanos) {
+    Controller(
+            LeaderContext context,
+            SenderDirectory senders,
+            Probation probation,
+            ToMember.Hiccups hiccups,
+            long inheritedFreshNanos) {
         this.context = context;
         state = context.state();
         var detector = new FailureDetector(state, context.tuning());
@@ -89,10 +95,10 @@ final class Controller {
         missing = new MissingSenders(context, senders);
         freshness = new Freshness(context, missing, inheritedFreshNanos);
         leases = new Leases(context, tracker, freshness);
-        fencing = new Fencing(context, tracker, detector);
+        fencing = new Fencing(context, tracker, detector, probation);
         admissions = new Admissions(context, tracker, fencing);
         resignation = new Resignation(context, tracker);
-        var tasks = new TaskTimes(state, detector);
+        tasks = new TaskTimes(context, detector);
         var costs = new PartitionCosts(state);
         forecast = new Forecast(context, hiccups, detector.patience());
         coordinator =
@@ -193,7 +199,8 @@ final class Controller {
         missing.poll();
         forecast.follow();
         reviewMembers();
-        if (inFlight == null) resignation.consider(coordinator.betweenEpochs());
+        fencing.tellVoters();
+        resignation.consider(inFlight != null, coordinator.betweenEpochs());
         context.after(POLL.toNanos(), this::poll);
     }
 
@@ -205,6 +212,7 @@ final class Controller {
     /** Returns whether the heartbeat calls for a decision at once. */
     private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
         tracker.heard(from, heartbeat);
+        tasks.heard(from, heartbeat);
         statusReporter.heard(heartbeat);
         admissions.retire(heartbeat.retiring());
         if (heartbeat.vitals().diskFull()) admissions.review();
@@ -253,9 +261,8 @@ final class Controller {
                         Stream.of(
                                         coordinator.problems(),
                                         missing.problem().stream().toList(),
-                                        fencing.problems().stream()
-                                                .map(Problem.Code.UNFIT_NODE::fault)
-                                                .toList(),
+                                        fencing.problems(),
+                                        balancer.notes(),
                                         admin.erasureNotes())
                                 .flatMap(List::stream)
                                 .toList(),

@@ -3,6 +3,7 @@ package io.tidetable.core.controller;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.input.SenderDirectory;
+import io.tidetable.core.controller.membership.Probation;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
@@ -20,6 +21,7 @@ public final class Leadership implements ControlLog.Listener {
     private final Ports ports;
     private final Lease lease;
     private final SenderDirectory senders = new SenderDirectory();
+    private final Probation probation = new Probation();
     private ToMember.Hiccups hiccups = ToMember.Hiccups.NONE;
     private @Nullable Controller controller;
 
@@ -38,7 +40,8 @@ public final class Leadership implements ControlLog.Listener {
 
     private void takeLead(ClusterState state) {
         following();
-        controller = new Controller(new LeaderContext(config, ports, state), senders, hiccups, lease.freshNanos());
+        controller = new Controller(
+                new LeaderContext(config, ports, state), senders, probation, hiccups, lease.freshNanos());
         controller.start();
     }
 
@@ -65,6 +68,11 @@ public final class Leadership implements ControlLog.Listener {
 
     public void keep(ToMember.SenderCopy copy) {
         senders.copy(copy);
+    }
+
+    /** A copy that comes while this node leads is its predecessor's, and is out of date. */
+    public void keep(ToMember.ProbationCopy copy) {
+        if (controller == null) probation.adopt(copy, ports.host().nanos());
     }
 
     public void keep(ToMember.Hiccups latest) {

@@ -158,6 +158,7 @@ public final class HistoryReplicator {
     private void keep(Peer from, long ticket, List<ChunkBatch> batches) {
         for (ChunkBatch batch : batches)
             for (int chunk = 0; chunk < batch.size(); chunk++) noLongerEmpty(batch.partition(chunk));
+        for (ChunkBatch batch : batches) context.waits().writes(batch.bytes());
         DiskWatch disk = isLineage(batches) ? lineageDisk : checkpointDisk;
         store.put(unpurged(batches), disk.watching(() -> {
             for (ChunkBatch batch : batches) for (int chunk = 0; chunk < batch.size(); chunk++) stored(batch.id(chunk));

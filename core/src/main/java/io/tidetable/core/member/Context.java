@@ -14,9 +14,14 @@ import io.tidetable.core.spi.engine.Workers;
 import java.time.Duration;
 
 /** What all roles of one incarnation share. */
-public record Context(NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure) {
+public record Context(NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits) {
     public Context(NodeConfig config, Ports ports, ClusterState state) {
-        this(config, ports, state, new InputPressure(ports));
+        this(
+                config,
+                ports,
+                state,
+                new InputPressure(ports),
+                new Waits(config.tuning(), ports.host().nanos()));
     }
 
     public Peer self() {

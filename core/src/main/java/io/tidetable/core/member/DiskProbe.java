@@ -1,24 +1,28 @@
 package io.tidetable.core.member;
 
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Tries the disk with writes of its own, whose failure ends nothing. A node can so show that its disk works before any
- * update depends on it, and all disks are measured alike, whatever their load.
+ * update depends on it, and a disk is timed even while no update waits for it.
  */
 public final class DiskProbe {
-    private static final int SAMPLES = 3;
+    /** A disk is failing once so many trial syncs in a row have failed. */
+    private static final int MAX_FAILURES = 3;
+
+    /** A doubted disk is tried for room once in so many check periods. */
+    private static final int ROOM_PERIODS = 3;
+
+    /** A fenced node writes little else, so it makes so many trial syncs in a check period. One slow sync in fifty then shows. */
+    private static final int FENCED_TRIALS = 50;
 
     /** A node joins without knowing whether it has room, rather than wait longer than this. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Context context;
-    private final Deque<Long> samples = new ArrayDeque<>();
     private long startNanos;
-    private long checkPeriods;
+    private long roomTriedNanos;
+    private int failures;
     private boolean roomKnown;
     private boolean full;
     private boolean syncing;
@@ -39,12 +43,7 @@ public final class DiskProbe {
     }
 
     boolean full() {
-        return full;
-    }
-
-    /** One slow sync proves nothing, so this is the quickest of the last few. It is 0 until there have been enough. */
-    long syncNanos() {
-        return samples.size() < SAMPLES ? 0 : Collections.min(samples);
+        return full || failures >= MAX_FAILURES;
     }
 
     /** For how long the present trial sync has been under way. */
@@ -57,6 +56,7 @@ public final class DiskProbe {
                 .chunks()
                 .tryRoom(worked -> context.host().execute(() -> {
                     roomKnown = true;
+                    roomTriedNanos = context.now();
                     full = !worked;
                     then.run();
                     trySync();
@@ -65,24 +65,20 @@ public final class DiskProbe {
 
     private void trySync() {
         syncing = true;
-        long since = context.now();
-        syncingSinceNanos = since;
-        context.ports().chunks().trySync(worked -> {
-            // Timed on the disk's thread, so that a busy protocol thread does not pass for a slow disk.
-            long nanos = worked ? context.now() - since : Long.MAX_VALUE;
-            context.host().execute(() -> synced(nanos));
-        });
+        syncingSinceNanos = context.now();
+        context.ports().chunks().trySync(worked -> context.host().execute(() -> synced(worked)));
     }
 
-    private void synced(long nanos) {
+    private void synced(boolean worked) {
         syncing = false;
-        samples.add(nanos);
-        if (samples.size() > SAMPLES) samples.removeFirst();
-        long pause = context.tuning().roundNanos() - (context.now() - syncingSinceNanos);
-        context.host().after(Math.max(0, pause), () -> {
-            boolean doubted = full
-                    || context.state().nodes().fenced().contains(context.self().name());
-            if (doubted && ++checkPeriods % SAMPLES == 0) tryRoom(() -> {});
+        failures = worked ? 0 : Math.min(failures + 1, MAX_FAILURES);
+        long periodNanos = context.tuning().roundNanos();
+        boolean fenced =
+                context.state().nodes().fenced().contains(context.self().name());
+        long gapNanos = fenced && worked && !full ? periodNanos / FENCED_TRIALS : periodNanos;
+        context.waits().tried(context.self(), syncingSinceNanos, gapNanos, context.now());
+        context.host().after(Math.max(0, gapNanos - (context.now() - syncingSinceNanos)), () -> {
+            if ((full || fenced) && context.now() - roomTriedNanos >= ROOM_PERIODS * periodNanos) tryRoom(() -> {});
             else trySync();
         });
     }

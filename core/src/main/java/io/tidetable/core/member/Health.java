@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
-/** Measures how much this node, its disk and its links keep others waiting. Only the controller judges the figures. */
+/** Measures how much this node, its disk and its links keep others waiting, and adds its {@link Waits}. Only the controller judges the figures. */
 public final class Health {
     private record Reading(long nanos, long pausedNanos, long delayedNanos) {}
 
@@ -32,7 +32,7 @@ public final class Health {
         return new ToController.Vitals(
                 now.pausedNanos - start.pausedNanos,
                 now.delayedNanos - start.delayedNanos,
-                disk.syncNanos(),
+                context.waits().report(now.nanos),
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
                 lacksJob,

@@ -1,4 +1,5 @@
 package io.tidetable.core.message;
 
 /** What nodes say to one another, by the role that receives it. */
-public sealed interface Message permits ToController, ToMember, ToExecutor, ToLog, ToReplicator, ToHotRowCache {}
+public sealed interface Message
+        permits ToController, ToMember, ToExecutor, ToLog, ToReplicator, ToHotRowCache, ToProbe {}

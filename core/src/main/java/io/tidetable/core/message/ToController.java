@@ -76,11 +76,10 @@ public sealed interface ToController extends Message {
     record Alongside(Heartbeat heartbeat) implements ToController {}
 
     /**
-     * How much a node keeps others waiting, by its own measure.
+     * How much a node keeps others waiting, and how much they keep it waiting.
      *
      * @param pausedNanos for how much of the last check period its process was kept from running
      * @param delayedNanos the same, with the time that it waited for a core or was busy
-     * @param syncNanos the quickest of its last trial syncs; 0 until there have been enough of them
      * @param diskWaitNanos for how long its disk has had writes to do, and has finished none
      * @param diskFull whether a new file could not be written
      * @param lacksJob whether it has failed to load a job version that it needs
@@ -88,14 +87,24 @@ public sealed interface ToController extends Message {
     record Vitals(
             long pausedNanos,
             long delayedNanos,
-            long syncNanos,
+            Waited waited,
             long diskWaitNanos,
             boolean diskFull,
             boolean lacksJob,
             List<Stall> stalls,
             RowBudget room) {}
 
-    /** Messages to that member have not got through for so long. */
+    /**
+     * What a node has waited for in the last check period.
+     *
+     * @param late by how much each member's answers were late, on average. The node itself stands for its disk.
+     * @param writtenBytes how much its disk was given to write
+     */
+    record Waited(List<Stall> late, long writtenBytes) {
+        public static final Waited NONE = new Waited(List.of(), 0);
+    }
+
+    /** Messages to that member, or its answers, have been held up for so long. */
     record Stall(Peer peer, long nanos) {}
 
     /** @param deal tells apart the ways in which outside input has been dealt out to the nodes */

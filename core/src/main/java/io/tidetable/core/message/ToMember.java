@@ -110,6 +110,14 @@ public sealed interface ToMember extends Message {
         public static final Hiccups NONE = new Hiccups(0, 0);
     }
 
+    /** Tells a voter who is kept out and who has crashed, since it may be the next controller. All times count from its sending. */
+    @Tag(0x6a12)
+    record ProbationCopy(List<Sentence> sentences, List<Crashes> crashes) implements ToMember {}
+
+    record Sentence(String node, long fromNanos, long untilNanos, int doublings, String reason) {}
+
+    record Crashes(String node, int count, long lastNanos) {}
+
     @Tag(0x2bde)
     record Answer(long ticket, @Lossy Reply reply) implements ToMember {}
 }

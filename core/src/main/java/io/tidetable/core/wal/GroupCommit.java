@@ -30,7 +30,7 @@ public final class GroupCommit {
      *
      * @param awaitedIn the number of its commit group if the other appends' answers wait for this one's, or else 0
      */
-    private record Sent(EpochUpdates updates, int[] numbers, long awaitedIn) {}
+    private record Sent(EpochUpdates updates, int[] numbers, long awaitedIn, long nanos) {}
 
     /** Where the entries for one node gather. This node has one for itself too. */
     static final class Outlet {
@@ -105,6 +105,7 @@ public final class GroupCommit {
         if (updates == null) return;
         stamped = null;
         commitGroups++;
+        long now = context.now();
         for (Outlet outlet : gathering) {
             boolean steady = commitGroupNanos > 0 && outlet.count >= STEADY_UPDATES;
             boolean isAwaited =
@@ -119,15 +120,16 @@ public final class GroupCommit {
                             outlet.entries.toRecord(context.state().format())));
             outlet.entries.clear();
             outlet.unsynced.add(
-                    new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count), isAwaited ? commitGroups : 0));
+                    new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count), isAwaited ? commitGroups : 0, now));
             outlet.count = 0;
         }
         gathering.clear();
     }
 
-    /** Whether an append has yet to be answered. */
+    /** Whether an append has yet to be answered. A fenced node may not answer for minutes. */
     boolean busy() {
-        for (Outlet outlet : outlets.values()) if (!outlet.unsynced.isEmpty()) return true;
+        for (Outlet outlet : outlets.values())
+            if (!outlet.unsynced.isEmpty() && !context.state().nodes().spares(outlet.peer.name())) return true;
         return false;
     }
 
@@ -135,6 +137,7 @@ public final class GroupCommit {
         Outlet outlet = outlets.get(from);
         if (outlet == null || !context.state().isMember(from)) return;
         Sent sent = outlet.unsynced.removeFirst();
+        context.waits().answered(from, sent.nanos, context.now());
         uncounted.add(answer.fenced().isEmpty() ? sent : without(sent, Set.copyOf(answer.fenced())));
         if (awaited > 0 && sent.awaitedIn == commitGroups) awaited--;
         if (awaited == 0 || sent.awaitedIn != commitGroups) countCopies();
@@ -144,7 +147,7 @@ public final class GroupCommit {
         int[] accepted = Arrays.stream(sent.numbers)
                 .filter(number -> !fenced.contains(sent.updates.partition(number)))
                 .toArray();
-        return new Sent(sent.updates, accepted, sent.awaitedIn);
+        return new Sent(sent.updates, accepted, sent.awaitedIn, sent.nanos);
     }
 
     private void countCopies() {

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
  */
 public final class FailureDetector {
     /** @param nanos the sign's present measure */
-    public record Score(double value, HealthSignal signal, long nanos) {
+    public record Score(double value, HealthSignal signal, long nanos, String reason) {
         public boolean suspect() {
             return value >= 1;
         }
@@ -55,6 +55,10 @@ public final class FailureDetector {
         double lateness;
 
         HealthSignal lateSign = HealthSignal.TASKS;
+        String lateReason = "";
+
+        /** The likeliest cause of its late answers. */
+        String answersReason = "";
 
         /** A process runs much code for the first time after its start, and in a failover. While this lasts, it may be silent for longer. */
         long coldNanos;
@@ -89,7 +93,8 @@ public final class FailureDetector {
         this.tuning = tuning;
         patience = new Patience(tuning);
         out = Set.copyOf(state.nodes().fenced());
-        state.members().forEach(this::watch);
+        // The last controller has passed on for how long each fenced node must yet be well, so a short look is enough.
+        state.members().forEach(member -> watch(member).lateness /= LATE_CHECK_PERIODS);
     }
 
     /** Call after each decision. */
@@ -124,6 +129,33 @@ public final class FailureDetector {
     void note(Peer member, HealthSignal signal, long nanos) {
         Watch watch = watches.get(member);
         if (watch != null) watch.note(signal, nanos);
+    }
+
+    /** Replaces all members' measures of {@link HealthSignal#ANSWERS}. */
+    void note(LateAnswers answers) {
+        Map<Peer, LateAnswers.Verdict> verdicts =
+                answers.judge(member -> score(member).value());
+        watches.forEach((member, watch) -> {
+            LateAnswers.Verdict verdict = verdicts.get(member);
+            watch.note(HealthSignal.ANSWERS, verdict == null ? 0 : verdict.nanos());
+            if (verdict != null) watch.answersReason = verdict.reason();
+        });
+    }
+
+    /** Its recent worst measure of {@link HealthSignal#DELAYS}, since its peers tell of a delay a little later than it does. */
+    long delayedNanos(Peer member) {
+        return Objects.requireNonNull(watches.get(member)).worstNanos[HealthSignal.DELAYS.ordinal()];
+    }
+
+    /** Whether the next {@link #age} by so much ends a check period. */
+    boolean endsCheckPeriod(long elapsedNanos) {
+        return checkPeriodLeftNanos <= elapsedNanos;
+    }
+
+    /** For how long a fenced member must yet be well to make up for its late check periods. */
+    public long recoveryNanos(Peer member) {
+        return (long)
+                (Objects.requireNonNull(watches.get(member)).lateness * 2 * LATE_CHECK_PERIODS * tuning.roundNanos());
     }
 
     /** The member has been heard, which ends its silence. */
@@ -209,6 +241,7 @@ public final class FailureDetector {
             if (fenced(member) ? ratio > RETURN_SHARE : ratio > 1 && !signal.stops) {
                 late = true;
                 watch.lateSign = signal;
+                watch.lateReason = signal == HealthSignal.ANSWERS ? watch.answersReason : signal.reason;
             }
             int index = signal.ordinal();
             watch.worstNanos[index] = Math.max(watch.nanos[index], (long) (MEMORY * watch.worstNanos[index]));
@@ -235,9 +268,9 @@ public final class FailureDetector {
         Watch watch = Objects.requireNonNull(watches.get(member));
         for (HealthSignal signal : SIGNS) {
             if (signal.stops && ratio(watch, signal) >= 1)
-                return new Score(ratio(watch, signal), signal, watch.measure(signal));
+                return new Score(ratio(watch, signal), signal, watch.measure(signal), signal.reason);
         }
-        return new Score(watch.lateness, watch.lateSign, 0);
+        return new Score(watch.lateness, watch.lateSign, 0, watch.lateReason);
     }
 
     private boolean fenced(Peer member) {

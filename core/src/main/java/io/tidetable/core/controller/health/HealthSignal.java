@@ -20,14 +20,14 @@ public enum HealthSignal {
     /** The same, for any reason. The cause may be its work, so this is never held against it, but it shows an overload. */
     DELAYS("it is busy", false),
 
-    /** The quickest of its last few trial syncs. */
-    SYNCS("its disk is slow", false),
+    /** By how much its answers to updates are late, on average; see {@link LateAnswers}. */
+    ANSWERS("its answers are late", false),
 
     /** Its own share of the last epoch's time; see {@link TaskTimes}. */
     TASKS("its tasks are late", false);
 
-    /** An update is to be answered within this time, and waits for a sync on each of three disks. */
-    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** Every answer is then somewhat late, or one in twenty has waited for a lost packet. */
+    private static final long LATE_ANSWERS_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     /** Pauses count once they take this share of a node's time, which is enough to show in a 99th percentile. */
     private static final double PAUSED_SHARE = 0.04;
@@ -37,10 +37,10 @@ public enum HealthSignal {
     /** Among disks that are all slow, a single sync can take over ten times as long as most. */
     private static final int DISK_MARGIN = 16;
 
-    /** Syncs that outlast a check period are judged several times each, so three unlucky ones would make a node late for good. */
-    private static final int SYNCS_MARGIN = 8;
+    /** Only the late part of an answer's time is measured, which differs far more between like machines than the whole does. */
+    private static final int ANSWERS_MARGIN = 8;
 
-    public final String reason;
+    final String reason;
 
     /** Whether the others wait for as long as it lasts. The other signs only make them slower. */
     final boolean stops;
@@ -57,21 +57,21 @@ public enum HealthSignal {
             case LINK, DISK -> tuning.stallAfter().toNanos();
             case PAUSES -> (long) (PAUSED_SHARE * tuning.roundNanos());
             case DELAYS -> Long.MAX_VALUE;
-            case SYNCS -> SLOW_SYNC_NANOS;
+            case ANSWERS -> LATE_ANSWERS_NANOS;
             case TASKS -> intervalNanos / 3;
         };
     }
 
     /** Whether a node that is merely given too much work shows this sign. */
     boolean comesWithOverload() {
-        return this == SILENCE || this == PAUSES || this == SYNCS;
+        return this == SILENCE || this == PAUSES || this == ANSWERS;
     }
 
     /** How many times worse than the others a node must be. */
     int margin() {
         return switch (this) {
             case DISK -> DISK_MARGIN;
-            case SYNCS -> SYNCS_MARGIN;
+            case ANSWERS -> ANSWERS_MARGIN;
             default -> MARGIN;
         };
     }

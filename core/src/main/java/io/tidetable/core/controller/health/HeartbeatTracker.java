@@ -65,7 +65,6 @@ public final class HeartbeatTracker {
         ToController.Vitals vitals = heartbeat.vitals();
         detector.heard(from);
         detector.note(from, HealthSignal.DISK, vitals.diskWaitNanos());
-        detector.note(from, HealthSignal.SYNCS, vitals.syncNanos());
         detector.note(from, HealthSignal.PAUSES, vitals.pausedNanos());
         detector.note(from, HealthSignal.DELAYS, vitals.delayedNanos());
     }
@@ -76,7 +75,18 @@ public final class HeartbeatTracker {
         Map<Peer, Long> blamed = stalledLinks.blame(state, peer -> inDoubt(peer) || detector.silent(peer));
         members.forEach(member -> detector.note(member, HealthSignal.LINK, blamed.getOrDefault(member, 0L)));
         detector.note(context.self(), HealthSignal.SILENCE, 0);
+        if (detector.endsCheckPeriod(elapsedNanos)) detector.note(lateAnswers());
         detector.age(elapsedNanos);
+    }
+
+    /** A member that has not been heard lately is no witness, and its silence speaks for itself. */
+    private LateAnswers lateAnswers() {
+        long periodNanos = context.tuning().roundNanos();
+        Map<Peer, ToController.Vitals> vitals = new LinkedHashMap<>();
+        latest.forEach((peer, heard) -> {
+            if (context.now() - heard.nanos < periodNanos) vitals.put(peer, heard.heartbeat.vitals());
+        });
+        return new LateAnswers(vitals, detector::delayedNanos, state, periodNanos);
     }
 
     public StalledLinks stalledLinks() {

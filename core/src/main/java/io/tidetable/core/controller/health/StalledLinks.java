@@ -1,10 +1,10 @@
 package io.tidetable.core.controller.health;
 
+import io.tidetable.core.controller.health.Blame.Wait;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,20 +12,14 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** The links on which members say that their messages do not get through. A link has two ends, and one must take the blame. */
-public record StalledLinks(List<Link> links) {
+public record StalledLinks(List<Wait> links) {
     public static final StalledLinks NONE = new StalledLinks(List.of());
 
-    record Link(Peer from, Peer to, long nanos) {
-        boolean touches(Peer node) {
-            return from.equals(node) || to.equals(node);
-        }
-    }
-
     static StalledLinks of(Map<Peer, ToController.Heartbeat> heartbeats, ClusterState state) {
-        List<Link> links = new ArrayList<>(0);
+        List<Wait> links = new ArrayList<>(0);
         heartbeats.forEach((from, heartbeat) -> {
             for (ToController.Stall stall : heartbeat.vitals().stalls())
-                if (state.isMember(stall.peer())) links.add(new Link(from, stall.peer(), stall.nanos()));
+                if (state.isMember(stall.peer())) links.add(new Wait(from, stall.peer(), stall.nanos()));
         });
         return new StalledLinks(links);
     }
@@ -36,31 +30,23 @@ public record StalledLinks(List<Link> links) {
      */
     Map<Peer, Long> blame(ClusterState state, Predicate<Peer> silent) {
         Map<Peer, Long> blamed = new LinkedHashMap<>();
-        List<Link> left = new ArrayList<>(links);
-        while (!left.isEmpty()) {
-            Map<Peer, Integer> ends = new LinkedHashMap<>();
-            left.forEach(link -> ends.merge(link.to, 1, Integer::sum));
-            left.forEach(link -> ends.merge(link.from, 1, Integer::sum));
-            Peer worst = Collections.max(
-                    ends.keySet(),
-                    Comparator.<Peer, Boolean>comparing(silent::test)
-                            .thenComparing(node -> state.nodes().fenced().contains(node.name()))
-                            .thenComparing(node -> ends.getOrDefault(node, 0))
-                            .thenComparing(node -> !node.equals(state.controller())));
-            for (Link link : left) if (link.touches(worst)) blamed.merge(worst, link.nanos, Math::max);
-            left.removeIf(link -> link.touches(worst));
-        }
+        Blame.assign(
+                        links,
+                        Comparator.<Peer, Boolean>comparing(silent::test)
+                                .thenComparing(node -> state.nodes().fenced().contains(node.name())),
+                        Comparator.comparing(node -> !node.equals(state.controller())))
+                .forEach((node, waits) -> waits.forEach(wait -> blamed.merge(node, wait.nanos(), Math::max)));
         return blamed;
     }
 
     /** For the cluster's status. */
     public List<String> problems(long leastNanos) {
         Map<String, List<String>> unreached = new LinkedHashMap<>();
-        for (Link link : links) {
-            if (link.nanos > leastNanos)
+        for (Wait link : links) {
+            if (link.nanos() > leastNanos)
                 unreached
-                        .computeIfAbsent(link.from.name(), _ -> new ArrayList<>())
-                        .add(link.to.name());
+                        .computeIfAbsent(link.from().name(), _ -> new ArrayList<>())
+                        .add(link.to().name());
         }
         return unreached.entrySet().stream()
                 .map(entry -> entry.getKey() + ": its messages do not reach " + entry.getValue())
@@ -70,8 +56,10 @@ public record StalledLinks(List<Link> links) {
     /** A link to an incarnation that has since been removed says nothing of its successor. */
     public boolean reachesAll(String node, List<String> others, ClusterState state) {
         return links.stream()
-                .filter(link -> state.isMember(link.from) && state.isMember(link.to))
-                .noneMatch(link -> (link.from.name().equals(node) && others.contains(link.to.name()))
-                        || (link.to.name().equals(node) && others.contains(link.from.name())));
+                .filter(link -> state.isMember(link.from()) && state.isMember(link.to()))
+                .noneMatch(link -> (link.from().name().equals(node)
+                                && others.contains(link.to().name()))
+                        || (link.to().name().equals(node)
+                                && others.contains(link.from().name())));
     }
 }

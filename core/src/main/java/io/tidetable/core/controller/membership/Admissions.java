@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -151,8 +152,11 @@ public final class Admissions {
                     || retiring.contains(member.name())) continue;
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));
-            if (join.diskFull()) decisions.add(fencing.diskFailed(member.name()));
-            if (join.diskFull() || join.cluster() == 0) decisions.addAll(absences.end(member.name()));
+            Optional<Decision> fence = join.diskFull()
+                    ? Optional.of(fencing.diskFailed(member.name()))
+                    : fencing.returnsFromCrash(member.name());
+            fence.ifPresent(decisions::add);
+            if (fence.isPresent() || join.cluster() == 0) decisions.addAll(absences.end(member.name()));
         }
         joining.clear();
 
@@ -194,6 +198,7 @@ public final class Admissions {
             // But an epoch that waits for a recovery may wait for this member too, since a load asks every member.
             if (member.draining() && state.layout().settled() && canWait.test(peer)) continue;
             context.remove(peer, gone ? "its process is gone" : "it is retired").ifPresent(decisions::add);
+            if (gone) fencing.crashed(member);
             if (gone) absences.begin(member).ifPresent(decisions::add);
         }
         return leaving;

@@ -4,12 +4,14 @@ import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.FailureDetector;
 import io.tidetable.core.controller.health.HealthSignal;
 import io.tidetable.core.controller.health.HeartbeatTracker;
+import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,10 +32,11 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * fit    -> fenced         it is suspect, or cannot load the job
  * fit    -> re-replicated  its disk is full
+ * absent -> re-replicated  it returns from its third crash in a row
  * fit    -> removed        it has stopped, and cannot be fenced
  * fenced -> re-replicated  it has been out for long; its history is copied to the temporary replicas
  * fenced -> removed        it stays silent or out of reach; the same
- * fenced -> fit            its score is 0, and its backoff is over
+ * fenced -> fit            its score is 0, and its {@link Probation} is over
  * </pre>
  */
 public final class Fencing {
@@ -44,27 +48,46 @@ public final class Fencing {
     /** A node that is alive has its history re-replicated once it has been fenced for this many. */
     static final int REPLACE_STALLS = 20;
 
-    static final int PROBATION_STALLS = 4;
+    private static final int PROBATION_STALLS = 4;
+
+    /** A node is kept out after so many crashes in a row, each within so many stall limits of the last. */
+    private static final int MAX_CRASHES = 3;
+
+    private static final int CRASH_STALLS = 10;
+
+    /** A node's past is forgotten after this many. No sentence is doubled for an older one. */
+    private static final int MEMORY_STALLS = 32 * REPLACE_STALLS;
+
+    private static final String DISK_FAILED = "its disk is full or failing";
 
     private final LeaderContext context;
     private final ClusterState state;
     private final HeartbeatTracker tracker;
     private final FailureDetector detector;
     private final long stallNanos;
-    private final Backoff backoff = new Backoff();
+    private final Probation probation;
     private long replacedNanos;
+    private long settledNanos;
+    private long toldChanges = -1;
+    private List<Peer> toldVoters = List.of();
 
     /** Since when each has lacked the job while enough other nodes had it. */
     private final Map<Peer, Long> lackingSinceNanos = new HashMap<>();
 
-    public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector) {
+    public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector, Probation probation) {
+        this.probation = probation;
         this.context = context;
         this.tracker = tracker;
         this.detector = detector;
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
         replacedNanos = context.now() - stallNanos;
-        state.nodes().fenced().forEach(node -> backoff.begin(node, PROBATION_STALLS * stallNanos, context.now()));
+        settledNanos = context.now();
+        // After a restart of all, nobody remembers how long they have been out.
+        for (String node : state.nodes().fenced()) {
+            if (!probation.knows(node))
+                probation.begin(node, PROBATION_STALLS * stallNanos, "an earlier controller fenced it", context.now());
+        }
     }
 
     /**
@@ -75,6 +98,7 @@ public final class Fencing {
     List<Decision> review(Set<Peer> leaving) {
         List<Decision> decisions = new ArrayList<>(0);
         Set<Peer> out = new HashSet<>(leaving);
+        if (state.layout().settled()) settledNanos = context.now();
         lackingSinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
         for (Member member : state.members()) {
             Peer peer = member.peer();
@@ -87,11 +111,39 @@ public final class Fencing {
         return decisions;
     }
 
+    /** Call often. */
+    public void tellVoters() {
+        List<Peer> voters = context.voters();
+        if (toldChanges == probation.changes() && voters.equals(toldVoters)) return;
+        toldChanges = probation.changes();
+        toldVoters = voters;
+        probation.forget(MEMORY_STALLS * stallNanos, context.now());
+        ToMember.ProbationCopy copy = probation.copy(context.now());
+        for (Peer voter : voters) if (!voter.equals(context.self())) context.send(voter, copy);
+    }
+
+    /** The member's process has ended without a word. One that was not yet heard may have ended with all the others. */
+    void crashed(Member member) {
+        if (!member.draining() && !tracker.inDoubt(member.peer()))
+            probation.crashed(member.name(), CRASH_STALLS * stallNanos, context.now());
+    }
+
+    /** What goes with the admission of a node that keeps crashing. Where many do, the machines are not the cause. */
+    Optional<Decision> returnsFromCrash(String node) {
+        if (probation.unpunishedCrashes(node) < MAX_CRASHES) return Optional.empty();
+        long othersOut = state.nodes().fenced().stream()
+                .filter(other -> !other.equals(node))
+                .count();
+        if (state.nodes().fitMembers().size() <= ReplicaSet.SIZE
+                || othersOut >= Math.max(1, state.members().size() / 3)) return Optional.empty();
+        begin(node, PROBATION_STALLS, "it keeps crashing");
+        return Optional.of(new Decision.Fence(node, true));
+    }
+
     private Optional<Decision> judgeFit(Peer peer, Set<Peer> out) {
         if (diskFull(peer)) return Optional.of(diskFailed(peer.name()));
         if (lacksJobThatOthersHave(peer, out)) {
-            begin(peer.name(), PROBATION_STALLS);
-            LOG.warn("fencing {}: it cannot load the job", peer.name());
+            begin(peer.name(), PROBATION_STALLS, "it cannot load the job");
             return Optional.of(new Decision.FenceKeepingHistory(peer.name(), false));
         }
         FailureDetector.Score score = detector.score(peer);
@@ -103,9 +155,8 @@ public final class Fencing {
             return removeIfDue(peer, score, neededForTail(peer) && !tracker.inDoubt(peer));
         // A node that is short of processor time looks well once it has no work, so it waits long.
         // One silence may be a false alarm, which must cost little.
-        if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3);
-        else begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
-        LOG.warn("fencing {}: {}", peer.name(), signal.reason);
+        if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3, score.reason());
+        else begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS, score.reason());
         return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
     }
 
@@ -114,17 +165,19 @@ public final class Fencing {
         String node = member.name();
         long now = context.now();
         FailureDetector.Score score = detector.score(peer);
-        if (score.value() == 0 && !diskFull(peer) && !lacksJob(peer) && !backoff.holds(node, now)) {
+        // A little short, so that the sentence changes once in a check period, and does not outlast the score.
+        long wellNanos = detector.recoveryNanos(peer) - 2 * context.tuning().roundNanos();
+        if (probation.leftNanos(node, now) < wellNanos - context.tuning().roundNanos())
+            probation.extend(node, now + wellNanos);
+        if (score.value() == 0 && !diskFull(peer) && !lacksJob(peer) && probation.leftNanos(node, now) == 0) {
             LOG.info("{} may take partitions again", node);
             return Optional.of(new Decision.Fence(node, false));
         }
         if (!state.nodes().spares(node)) return removeIfDue(peer, score, false);
         // Copying history loads the others, so nodes that may be alive are replaced one at a time.
         if (now - replacedNanos < stallNanos) return Optional.empty();
-        // A restart frees the messages that wait for a node, but does nothing for its disk.
-        Optional<Decision> verdict =
-                score.signal() == HealthSignal.DISK ? Optional.empty() : removeIfDue(peer, score, true);
-        boolean overdue = backoff.servedNanos(node, now) > (REPLACE_STALLS + 1) * stallNanos
+        Optional<Decision> verdict = restartHelps(score) ? removeIfDue(peer, score, true) : Optional.empty();
+        boolean overdue = probation.servedNanos(node, now) > (REPLACE_STALLS + 1) * stallNanos
                 || score.nanos() > REMOVE_STALLS * stallNanos;
         if (verdict.isEmpty()
                 && state.nodes().fencedWithHistory(node)
@@ -136,25 +189,37 @@ public final class Fencing {
         return verdict;
     }
 
+    /**
+     * A restart frees the messages that wait for a node, but does nothing for its disk or its links. Each removal stops the cluster
+     * again, so a node behind a dead link is restarted seldom, unless a recovery may be waiting for that link.
+     */
+    private boolean restartHelps(FailureDetector.Score score) {
+        return switch (score.signal()) {
+            case DISK -> false;
+            case LINK ->
+                context.now() - settledNanos > stallNanos
+                        || score.nanos() > REMOVE_STALLS * REPLACE_STALLS * stallNanos;
+            default -> true;
+        };
+    }
+
     /** @param patient whether removing it gains no time, since nothing waits for it, or all would wait for its restart */
     private Optional<Decision> removeIfDue(Peer peer, FailureDetector.Score score, boolean patient) {
         if (score.nanos() < (patient ? REMOVE_STALLS : 1) * stallNanos) return Optional.empty();
         if (score.signal() != HealthSignal.SILENCE && state.members().size() <= ReplicaSet.SIZE)
             return Optional.empty();
-        return context.remove(peer, score.signal().reason);
+        return context.remove(peer, score.reason());
     }
 
     /** A full disk takes no more history, so there is no point in letting it count as a copy. */
     Decision diskFailed(String node) {
-        if (!state.nodes().fenced().contains(node)) {
-            LOG.warn("fencing {}: its disk is full or failing", node);
-            begin(node, PROBATION_STALLS);
-        }
+        if (!state.nodes().fenced().contains(node)) begin(node, PROBATION_STALLS, DISK_FAILED);
         return new Decision.Fence(node, true);
     }
 
-    private void begin(String node, double stalls) {
-        backoff.begin(node, (long) (stalls * (double) stallNanos), context.now());
+    private void begin(String node, double stalls, String reason) {
+        LOG.warn("fencing {}: {}", node, reason);
+        probation.begin(node, (long) (stalls * (double) stallNanos), reason, context.now());
         context.tally().nodesSetAside++;
     }
 
@@ -210,17 +275,33 @@ public final class Fencing {
     }
 
     /** For the cluster's status. */
-    public List<String> problems() {
-        List<String> problems = new ArrayList<>(0);
-        for (Member member : state.members()) {
-            FailureDetector.Score score = detector.score(member.peer());
-            String node = member.name();
-            if (diskFull(member.peer())) problems.add(node + ": its disk is full or failing");
-            else if (silent(member.peer()) && !state.nodes().spares(node))
-                problems.add("waiting for " + node + ", which is silent");
-            else if (score.suspect() && score.signal() != HealthSignal.TASKS)
-                problems.add(node + ": " + score.signal().reason);
-        }
-        return problems;
+    public List<Problem> problems() {
+        return state.members().stream()
+                .flatMap(member -> fault(member)
+                        .map(Problem.Code.UNFIT_NODE::fault)
+                        .or(() -> sentence(member.name()).map(Problem.Code.UNFIT_NODE::note))
+                        .stream())
+                .toList();
+    }
+
+    private Optional<String> fault(Member member) {
+        FailureDetector.Score score = detector.score(member.peer());
+        String node = member.name();
+        if (diskFull(member.peer())) return Optional.of(node + ": " + DISK_FAILED);
+        if (silent(member.peer()) && !state.nodes().spares(node))
+            return Optional.of("waiting for " + node + ", which is silent");
+        return score.suspect() && score.signal() != HealthSignal.TASKS
+                ? Optional.of(node + ": " + score.reason())
+                : Optional.empty();
+    }
+
+    /** A node without work may show no sign, so the status keeps the reason for which it was fenced. */
+    private Optional<String> sentence(String node) {
+        if (!state.nodes().fenced().contains(node)) return Optional.empty();
+        long seconds = Math.ceilDiv(probation.leftNanos(node, context.now()), TimeUnit.SECONDS.toNanos(1));
+        return probation
+                .reason(node)
+                .map(reason -> "%s was fenced: %s. It stays out for %d s more, and until it is well"
+                        .formatted(node, reason, seconds));
     }
 }

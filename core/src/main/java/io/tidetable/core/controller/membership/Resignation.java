@@ -5,11 +5,11 @@ import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.ControlLog;
-import io.tidetable.core.spi.cluster.Peer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +25,6 @@ public final class Resignation {
     private final ClusterState state;
     private final HeartbeatTracker tracker;
     private final long stallNanos;
-    private final long leastTenureNanos;
 
     /** By name, since when other members have heard a node ask to join, while a recovery waits and this one hears no heartbeat. */
     private final Map<String, Long> unheardNanos = new HashMap<>();
@@ -37,22 +36,16 @@ public final class Resignation {
         this.tracker = tracker;
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
-        // Each new controller starts the fenced nodes' probation again. So after a handover that has missed the fit
-        // voters,
-        // this one stays until that can end. Otherwise the lead might pass among unfit voters for good.
-        boolean missed = staysUnfit(state.controller()) && staysUnfit(context.self());
-        leastTenureNanos = (missed ? Fencing.PROBATION_STALLS + 1 : 1) * stallNanos;
     }
 
-    private boolean staysUnfit(Peer node) {
-        Member member = state.member(node.name());
-        return member != null && !state.nodes().fit(member) && !state.nodes().stopping(node.name());
-    }
-
-    /** Call often, while no proposal is in flight. */
-    public void consider(boolean betweenEpochs) {
+    /** @param proposing whether a proposal is in flight, which a handover would void */
+    public void consider(boolean proposing, boolean betweenEpochs) {
         // The lead may go to another voter that is no better. If each passed it on at once, nothing would get done.
-        if (resigned || context.sinceNanos() < leastTenureNanos || !(unfit(betweenEpochs) || outOfReach())) return;
+        if (resigned || context.sinceNanos() < stallNanos) return;
+        boolean hangs = diskHangs();
+        if (proposing && !hangs) return;
+        Optional<String> trouble = hangs ? Optional.of("this node's disk has stalled") : outOfReach();
+        if (trouble.isEmpty() && !unfit(betweenEpochs)) return;
         ControlLog controlLog = context.ports().controlLog();
         // One that is unfit would pass the lead on again, and each new controller aborts the epoch under way.
         List<String> followers = state.nodes().fitMembers().stream()
@@ -61,7 +54,9 @@ public final class Resignation {
                 .filter(controlLog.voters()::contains)
                 .toList();
         resigned = !followers.isEmpty();
-        if (resigned) controlLog.resignFor(followers);
+        if (!resigned) return;
+        trouble.ifPresent(why -> LOG.warn("handing over the lead: {}", why));
+        controlLog.resignFor(followers);
     }
 
     /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A fenced one is slow at this too. */
@@ -73,8 +68,22 @@ public final class Resignation {
                         || state.nodes().fenced().contains(self.name()));
     }
 
+    /**
+     * This node could not record its own fencing, so it hands over long before that is due. That costs little if the disk
+     * recovers. Disks that hang together have a common cause, which a handover would not escape.
+     */
+    private boolean diskHangs() {
+        long limitNanos = context.tuning().roundNanos();
+        HeartbeatTracker.Heard own = tracker.latest(context.self());
+        if (own == null || own.heartbeat().vitals().diskWaitNanos() < limitNanos) return false;
+        long hanging = tracker.heartbeats().values().stream()
+                .filter(heartbeat -> heartbeat.vitals().diskWaitNanos() > limitNanos / 4)
+                .count();
+        return hanging == 1;
+    }
+
     /** A node that reaches the others but not this one cannot join, and a restart of all may need its update logs (R12). */
-    private boolean outOfReach() {
+    private Optional<String> outOfReach() {
         Set<String> joining = new HashSet<>();
         if (!state.layout().settled())
             tracker.heartbeats().values().forEach(heartbeat -> joining.addAll(heartbeat.joining()));
@@ -83,10 +92,9 @@ public final class Resignation {
         for (String node : joining) {
             if (context.now() - unheardNanos.computeIfAbsent(node, _ -> context.now())
                     < OUT_OF_REACH_STALLS * stallNanos) continue;
-            LOG.warn("handing over the lead: {} reaches other nodes, but not this one", node);
-            return true;
+            return Optional.of(node + " reaches other nodes, but not this one");
         }
-        return false;
+        return Optional.empty();
     }
 
     private boolean heard(String node) {

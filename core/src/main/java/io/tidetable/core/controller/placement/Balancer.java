@@ -11,6 +11,7 @@ import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ public final class Balancer {
     /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
     private static final double TOLERANCE = 1.25;
 
-    /** Moves cost epochs time, so they wait while those are short of it, but for no more than this many intervals. A node that is stopping or full cannot wait. */
+    /** Moves cost epochs time, so they wait while those are short of it, but for no more than this many intervals. A node that is stopping, full or slow cannot wait. */
     private static final int PATIENCE_INTERVALS = 8;
 
     /** While epochs stay late, a round starts only so many moves, or one for so many partitions. */
@@ -85,7 +86,8 @@ public final class Balancer {
         boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
         if (room) roomNanos = now;
         boolean stopping = state.members().stream().map(Member::name).anyMatch(state.nodes()::stopping);
-        if (!room && !stopping && full.isEmpty()) return List.of();
+        Set<String> slow = context.tuning().balance() ? tasks.speeds().pressing() : Set.of();
+        if (!room && !stopping && full.isEmpty() && slow.isEmpty()) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A transfer target holds back checkpoints, so its move is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
@@ -96,8 +98,8 @@ public final class Balancer {
             // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
             if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
-            nameTransferTargets(fit, relieved, room && forLoad, moves);
-            if (tasks.late() && !stopping && full.isEmpty()) keepFew(moves, underWay);
+            nameTransferTargets(fit, relieved, slow, room && forLoad, moves);
+            if (tasks.late() && !stopping && full.isEmpty() && slow.isEmpty()) keepFew(moves, underWay);
         }
         if (room)
             atRest = moves.isEmpty() && namedNanos.isEmpty() && level != null && !returns.anyOwed() ? level : null;
@@ -145,15 +147,16 @@ public final class Balancer {
     }
 
     private void nameTransferTargets(
-            List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
+            List<Member> fit, Set<String> full, Set<String> slow, boolean forLoad, Map<Integer, Decision> moves) {
         Map<String, RowBudget> rowBudgets = new HashMap<>();
         tracker.heartbeats()
                 .forEach((peer, heartbeat) ->
                         rowBudgets.put(peer.name(), heartbeat.vitals().room()));
         List<Decision.PrepareTransfer> transferTargets = new OwnerMoves(
                         state,
-                        fit,
+                        fit.stream().map(this::atItsSpeed).toList(),
                         full,
+                        slow,
                         new RowBudgets(rowBudgets),
                         costs.costs(),
                         context.tuning().standbys())
@@ -162,6 +165,19 @@ public final class Balancer {
         int few = state.partitions() / 1024;
         if (forLoad) levelling = transferTargets.size() > few || (levelling && namedNanos.size() > few);
         transferTargets.forEach(transferTarget -> moves.put(transferTarget.partition(), transferTarget));
+    }
+
+    private Member atItsSpeed(Member member) {
+        double weight = member.weight() * tasks.speeds().of(member.peer());
+        return new Member(member.peer(), weight, member.domain(), member.draining());
+    }
+
+    /** For the cluster's status. */
+    public List<Problem> notes() {
+        if (!context.tuning().balance()) return List.of();
+        return tasks.speeds().notes(state.layout().owners()).stream()
+                .map(Problem.Code.UNFIT_NODE::note)
+                .toList();
     }
 
     private void note(Decision move) {

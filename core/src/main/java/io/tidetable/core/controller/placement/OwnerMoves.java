@@ -21,22 +21,28 @@ final class OwnerMoves {
 
     private final ClusterState state;
     private final Set<String> full;
+    private final Set<String> slow;
     private final RowBudgets rowBudgets;
     private final double[] costs;
     private final boolean standbys;
     private final Map<String, Double> weights = new HashMap<>();
     private final Map<String, Double> loads = new HashMap<>();
 
-    /** @param full the nodes at their memory limit. All input waits for them, so they hand partitions to followers that have room, and are levelled with the others whatever the tolerance. */
+    /**
+     * @param slow the nodes that hold up epochs, and so are levelled at once too
+     * @param full the nodes at their memory limit. All input waits for them, so they hand partitions to followers that have room, and are levelled with the others whatever the tolerance.
+     */
     OwnerMoves(
             ClusterState state,
             List<Member> fit,
             Set<String> full,
+            Set<String> slow,
             RowBudgets rowBudgets,
             double[] costs,
             boolean standbys) {
         this.rowBudgets = rowBudgets;
         this.full = full;
+        this.slow = slow;
         this.standbys = standbys;
         this.state = state;
         this.costs = costs;
@@ -75,6 +81,7 @@ final class OwnerMoves {
         var spread =
                 weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
         if (full.isEmpty()
+                && slow.isEmpty()
                 && weights.keySet().containsAll(loads.keySet())
                 && spread.getMax() <= tolerance * spread.getMin()) return transferTargets;
         int underWay = (int) IntStream.range(0, costs.length)
@@ -106,6 +113,8 @@ final class OwnerMoves {
                 boolean helps =
                         (fits && rowBudgets.isOver(owner)) || load(owner, 0) > LEVEL * load(follower.get(), cost);
                 if (!helps || drainBudget-- <= 0) continue;
+            } else if (weights.containsKey(owner) && slow.contains(owner)) {
+                if (!fits || load(owner, 0) <= LEVEL * load(follower.get(), cost) || drainBudget-- <= 0) continue;
             } else if (weights.containsKey(owner)) {
                 if (budget <= 0 || !fits || load(owner, 0) <= tolerance * load(follower.get(), cost)) continue;
                 budget--;

@@ -166,8 +166,12 @@ public final class LogCopies {
     }
 
     private void write(byte[] record, Peer owner, long commitGroupNanos, ToLog.ToOwner answer) {
-        gate.append(
-                owner, commitGroupNanos, record, disk.watching(() -> context.send(owner, TrafficClass.PROMPT, answer)));
+        long sinceNanos = context.now();
+        context.waits().writes(record.length);
+        gate.append(owner, commitGroupNanos, record, disk.watching(() -> {
+            context.send(owner, TrafficClass.PROMPT, answer);
+            context.waits().answered(context.self(), sinceNanos, context.now());
+        }));
     }
 
     /** An epoch that holds all the account's acknowledged updates of the row that have not committed, if this node has the partition's active segment. */
