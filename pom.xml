@@ -25,6 +25,7 @@
     <module>examples/tidewater</module>
     <module>examples/trending</module>
     <module>examples/sessions</module>
+    <module>examples/windows</module>
     <module>examples/recipes</module>
     <module>examples/teams/counters</module>
     <module>examples/teams/watchtime</module>

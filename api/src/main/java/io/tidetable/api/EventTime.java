@@ -13,4 +13,12 @@ public interface EventTime {
      * has been read to its end. It never waits for a stream that has finished. With a single stream this can be zero.
      */
     EventTime waitForStreams(Duration patience);
+
+    /**
+     * Lets the clock go on once the source has had no event and no backlog for that long. It then stands where it would if event time
+     * had passed as batch time has since the last event. So windows fall and timers fire, but an older event that still comes is late.
+     */
+    default EventTime advanceWhenIdle(Duration silence) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks advanceWhenIdle");
+    }
 }

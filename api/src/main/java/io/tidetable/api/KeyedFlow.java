@@ -43,6 +43,16 @@ public interface KeyedFlow {
         throw new UnsupportedOperationException(getClass().getName() + " lacks allowingLaterWrites");
     }
 
+    /**
+     * Declares a window over each key's records, whose fields go into that table. After {@link #inEventTime} it goes by the records'
+     * times and that clock, and otherwise by batch time. Its records are merged by their senders, and neither wait nor are ever too late.
+     *
+     * @param name that of its stages, in dead letters and status
+     */
+    default Window window(String name, Table table, Span span) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks window");
+    }
+
     /** Folds each record into its key's row. */
     Flow fold(String stage, Table table, Fold fold);
 

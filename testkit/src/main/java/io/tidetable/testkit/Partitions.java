@@ -1,5 +1,6 @@
 package io.tidetable.testkit;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.scan.OutputShard;
 import io.tidetable.core.spi.engine.Engine;
@@ -106,7 +107,14 @@ final class Partitions {
                             .toList());
         }
         digests.remove(Catalog.DEAD_LETTERS);
+        // The form of a window's panes depends on how its records were grouped. Its fields do not.
+        digests.keySet().removeIf(table -> TableKind.holdsPanes(table) || feedsPanes(catalog, table));
         return digests;
+    }
+
+    private static boolean feedsPanes(Catalog catalog, String table) {
+        return TableKind.of(table) instanceof TableKind.Held held
+                && catalog.tables().stream().anyMatch(other -> other.kind() instanceof TableKind.Panes panes && panes.ahead().equals(held));
     }
 
     private List<EpochRun.Outcome> run(Program program, List<Program.Task> partitions, List<byte[]> blocks) {

@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feeds;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
  * @param everyCallWrites whether a fold's call to change a row renews the row even if it changes no byte. Up to 0.7.0 some such
  *     calls did not, and the lineage of those releases replays only by their rule.
  * @param sourceNames by source. One that only releases up to 0.8.0 have deployed has no entry.
+ * @param windowFields by table: the fields that a window of any job has written
  */
 public record Declarations(
         List<String> order,
@@ -39,7 +41,8 @@ public record Declarations(
         Map<String, List<String>> ranked,
         Feeds feeds,
         @Since(Format.V7) boolean everyCallWrites,
-        @Since(Format.V8) Map<String, SourceNames> sourceNames) {
+        @Since(Format.V8) Map<String, SourceNames> sourceNames,
+ @Since(Format.V8) Map<String, List<WindowField>> windowFields) {
     public static final Declarations NONE = new Declarations(
             List.of(),
             0,
@@ -52,11 +55,12 @@ public record Declarations(
             Map.of(),
             Feeds.NONE,
             false,
-            Map.of());
+            Map.of(), Map.of());
 
-    /** A backup has these as JSON, and one of a release up to 0.8.0 lacks that member. */
+    /** A backup has these as JSON, and one of a release up to 0.8.0 lacks these members. */
     public Declarations {
         sourceNames = Objects.requireNonNullElse(sourceNames, Map.of());
+        windowFields = Objects.requireNonNullElse(windowFields, Map.of());
     }
 
     /** A copy that may be changed; see {@link Catalog#declaring}. */
@@ -73,6 +77,7 @@ public record Declarations(
         public final Map<String, Long> unnamedChanges;
         public final Map<String, List<String>> ranked;
         public final Map<String, SourceNames> sourceNames;
+        public final Map<String, List<WindowField>> windowFields;
 
         Draft(Declarations from) {
             order = from.order;
@@ -87,6 +92,7 @@ public record Declarations(
             unnamedChanges = new TreeMap<>(from.unnamedChanges);
             ranked = new TreeMap<>(from.ranked);
             sourceNames = new TreeMap<>(from.sourceNames);
+ windowFields = new TreeMap<>(from.windowFields);
         }
 
         Declarations finish() {
@@ -102,7 +108,7 @@ public record Declarations(
                     ranked,
                     feeds,
                     everyCallWrites,
-                    sourceNames);
+                    sourceNames, windowFields);
         }
     }
 }

@@ -36,7 +36,9 @@ public record Duty(Kind kind, String name) {
         /** As {@link #FIELD}, if another field is to get the values. It is named {@code SOURCE.OLD=NEW}. */
         RENAMED(false, "a field would be renamed: %s"),
         /** As {@link #RENAMED}, if events that have only the old field are to be refused. */
-        REPLACED(false, "a field would be replaced: %s");
+        REPLACED(false, "a field would be replaced: %s"),
+        /** Named {@code TABLE.WINDOW}. */
+        WINDOW(false, "window '%s' would miss all later events, and its fields would keep their values and no longer fall");
 
         private final boolean onlyWithBacklog;
         private final String loss;

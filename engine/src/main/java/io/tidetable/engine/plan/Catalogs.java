@@ -84,6 +84,7 @@ public final class Catalogs {
             for (DeclaredTable table : job.all(DeclaredTable.class))
                 if (!table.ranked.isEmpty()) draft.ranked.put(table.name, List.copyOf(table.ranked));
         });
+        declared = job.timing.declareWindows(job, declared, previous);
         declared = job.timing.declare(job, declared.withTimes(times), previous);
         for (DeclaredStage stage : job.stages) {
             String name = retrySource(stage, declared);

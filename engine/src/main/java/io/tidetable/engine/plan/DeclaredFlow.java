@@ -1,5 +1,7 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.api.Window;
+import io.tidetable.api.Span;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.EventTime;
 import io.tidetable.api.Flow;
@@ -155,6 +157,12 @@ class DeclaredFlow implements Flow {
                         .output;
             schema.job.own(table, DeclaredTable.class).noteWriter(name, round);
             return addStage(checked(name), table, emits, fold);
+        }
+
+        @Override
+        public Window window(String name, Table table, Span span) {
+            Definition.require(merge == null, "window '" + name + "' merges its records itself: leave out combine");
+            return new DeclaredWindow(DeclaredFlow.this, key, order, name, schema.job.own(table, DeclaredTable.class), span).handle;
         }
 
         private String checked(String name) {

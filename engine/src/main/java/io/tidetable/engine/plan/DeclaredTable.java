@@ -2,6 +2,7 @@ package io.tidetable.engine.plan;
 
 import static io.tidetable.engine.plan.Definition.require;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.api.CappedList;
 import io.tidetable.api.Changes;
 import io.tidetable.api.DistinctCount;
@@ -103,6 +104,15 @@ final class DeclaredTable extends DeclaredSchema implements Table {
     public Table publish(Duration keepFor, Field... published) {
         job.feeds.publish(this, keepFor, List.of(published));
         return this;
+    }
+
+    /** Its name, or for the panes of a window, that of the window's table. */
+    String ownerName() {
+        return TableKind.of(name) instanceof TableKind.Panes panes ? panes.table() : name;
+    }
+
+    boolean holdsPanes() {
+        return TableKind.of(name) instanceof TableKind.Panes;
     }
 
     void noteWriter(String stage, int round) {

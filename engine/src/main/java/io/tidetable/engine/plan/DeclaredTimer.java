@@ -81,7 +81,7 @@ final class DeclaredTimer implements TimerField {
         return declare(name, round, firings, fold);
     }
 
-    private Flow declare(String name, int round, Schema emits, KeyedFlow.Fold fold) {
+    Flow declare(String name, int round, Schema emits, KeyedFlow.Fold fold) {
         Definition.require(stage == NO_STAGE, this + " has a stage already");
         stage = table.job.stages.size();
         return new DeclaredFlow(firings, toString(), round).keyBy(key).fold(name, table, emits, fold);

@@ -2,6 +2,10 @@ package io.tidetable.engine.plan;
 
 import static io.tidetable.engine.plan.Definition.require;
 
+import io.tidetable.wire.catalog.WindowField;
+import io.tidetable.engine.window.WindowChanges;
+import java.util.stream.Stream;
+import java.util.BitSet;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
@@ -30,6 +34,7 @@ final class DeclaredTiming {
     final List<SourceWatermark> clocks = new ArrayList<>();
     final List<DeclaredSequence> sequences = new ArrayList<>();
 
+    final List<DeclaredWindow> windows = new ArrayList<>();
     final EventRounds rounds;
 
     private boolean paused;
@@ -58,6 +63,7 @@ final class DeclaredTiming {
     }
 
     void check(Definition job) {
+        windows.forEach(DeclaredWindow::check);
         for (DeclaredTimer timer : timers)
             require(timer.stage != DeclaredTimer.NO_STAGE, timer + " has no stage: call onFire");
         if (timers.isEmpty()) return;
@@ -103,6 +109,27 @@ final class DeclaredTiming {
                 fields = remembered(catalog.sources().get(source), fields).subList(0, fields.size());
         }
         return fields;
+    }
+
+    /** Records the fields of the job's windows. */
+    Catalog declareWindows(Definition job, Catalog catalog, @Nullable Catalog previous) {
+        return catalog.declaring(draft -> {
+            draft.windowFields.clear();
+            for (Catalog.Table table : catalog.tables()) {
+                int old = previous == null ? -1 : previous.tableIndex(table.name());
+                List<WindowField> merged = WindowChanges.merge(
+                        table.name(),
+                        old < 0 ? List.of() : WindowField.of(catalog, table.name()),
+                        previous == null || old < 0 ? List.of() : names(previous.tables().get(old).fields().stream()),
+                        names(job.all(DeclaredTable.class).stream().filter(each -> each.name.equals(table.name())).flatMap(each -> each.fields.stream())),
+                        windows.stream().filter(window -> window.table.name.equals(table.name())).flatMap(window -> window.fields.stream()).toList());
+                if (!merged.isEmpty()) draft.windowFields.put(table.name(), merged);
+            }
+        });
+    }
+
+    private static List<String> names(Stream<Catalog.Field> fields) {
+        return fields.map(Catalog.Field::name).toList();
     }
 
     /** Records how the job's stages in event time are planned. The catalog must still lack the sources of new stages. */
@@ -183,6 +210,23 @@ final class DeclaredTiming {
             if (!timer.builtIn())
                 retries.add(new Timing.Retry(
                         timer.number(), timer.stage(), firstRetryStage + retries.size() * Timing.Retry.STAGES));
+        List<Timing.Timer> others = new ArrayList<>(planned);
+        for (DeclaredWindow window : windows) others.remove(planned.get(timers.indexOf(window.next)));
+        List<Timing.Sequence> inEventTime = new Sequences(stages, watches, planned, others).plan(this, planner, catalog);
+        List<Timing.Window> sliding = new ArrayList<>();
+        for (DeclaredWindow window : windows) {
+            window.place(catalog);
+            Timing.Timer timer = planned.get(timers.indexOf(window.next));
+            var reach = new Reach(stages, watches);
+            BitSet reached = new BitSet();
+            reach.visit(timer.stage(), reached);
+            sliding.add(new Timing.Window(
+                    timer,
+                    stages.get(timer.stage()).round(),
+                    inEventTime.stream().filter(sequence -> timer.inEventTime() && sequence.table() == timer.table()).findFirst(),
+                    reach.tablesWrittenBy(reached)));
+        }
+        sliding.sort(Comparator.comparingInt(window -> window.timer().stage()));
         return new Timing(
                 paused,
                 TimerDates.deployed(catalog),
@@ -190,7 +234,8 @@ final class DeclaredTiming {
                 planned,
                 retries,
                 plannedClocks,
-                new Sequences(stages, watches, planned).plan(this, planner, catalog),
+                inEventTime,
+ sliding,
                 dropped(catalog));
     }
 

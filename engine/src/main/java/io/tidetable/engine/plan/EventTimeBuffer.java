@@ -48,13 +48,17 @@ public final class EventTimeBuffer {
     final DeclaredTimer next;
 
     private final int number;
+    /** A window merges its records in any order. */
+    private final boolean takesLate;
+
     private final IntegerField time;
     private final BytesField records;
 
     EventTimeBuffer(DeclaredTable target, String stage, int number, IntegerField time) {
         this.number = number;
+        takesLate = target.holdsPanes();
         this.time = time;
-        table = target.job.addBuiltIn(new DeclaredTable(target.job, target.name + Catalog.HELD_INFIX + stage));
+        table = target.job.addBuiltIn(new DeclaredTable(target.job, target.ownerName() + Catalog.HELD_INFIX + stage));
         next = new DeclaredTimer(table, "next", true, true);
         records = table.bytes("records", ROW_BYTES);
     }
@@ -67,7 +71,7 @@ public final class EventTimeBuffer {
     void hold(Tuple record, Row row, Context context) {
         long at = record.get(time);
         long clockTime = ((Lateness) context).lateBefore(number);
-        if (at < clockTime)
+        if (at < clockTime && !takesLate)
             throw new MalformedException("the record is late: its '%s' is %s, and event time had reached %s"
                     .formatted(time.name(), Instant.ofEpochMilli(at), Instant.ofEpochMilli(clockTime)));
         Buffer packed = PACKED.get();

@@ -1,5 +1,6 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param stages by id: dead letters, each table's import, the job's own, each table's restore, then those that take
  *     the dead letters of stages in event time, then those of the clocks' reports, then those of failed firings. Ids are stored in lineage.
  * @param inlets by source number
+ * @param windowed by table number
  */
 public record Plan(
         int version,
@@ -24,7 +26,8 @@ public record Plan(
         int firstRestoringStage,
         List<Inlet> inlets,
         List<Watch> watches,
-        Timing timing) {
+        Timing timing,
+        List<WindowedTable> windowed) {
     public static final int DEAD_LETTER_STAGE = 0;
 
     /** The stage that takes a table's rows with their deadlines, from a backup. */
@@ -35,6 +38,11 @@ public record Plan(
     /** The stage that takes a table's rows whole, each with a new TTL. */
     public Stage importing(int table) {
         return stages.get(1 + table);
+    }
+
+    /** An update may name a table that a later job has added. */
+    public WindowedTable windowed(int table) {
+        return table < windowed.size() ? windowed.get(table) : WindowedTable.NONE;
     }
 
     public boolean isWatched(int table) {

@@ -1,5 +1,6 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
@@ -147,7 +148,8 @@ public final class Planner {
                 firstRestoringStage,
                 inlets,
                 watches,
-                timing);
+                timing,
+ catalog.tables().stream().map(table -> WindowedTable.of(catalog, table)).toList());
     }
 
     /** A record that came late would only be late again, so it goes straight to the job's own fold. */

@@ -17,10 +17,14 @@ final class Sequences {
     private final List<Plan.Stage> stages;
     private final Reach reach;
     private final List<Timing.Timer> timers;
+    /** All but those of windows. */
+    private final List<Timing.Timer> inTurn;
+
     private final Map<Place, List<Timing.Waiting>> byPlace =
             new TreeMap<>(Comparator.comparingInt(Place::round).thenComparingInt(Place::table));
 
-    Sequences(List<Plan.Stage> stages, List<Watch> watches, List<Timing.Timer> timers) {
+    Sequences(List<Plan.Stage> stages, List<Watch> watches, List<Timing.Timer> timers, List<Timing.Timer> inTurn) {
+ this.inTurn = inTurn;
         this.stages = stages;
         reach = new Reach(stages, watches);
         this.timers = timers;
@@ -83,7 +87,7 @@ final class Sequences {
     }
 
     private List<Timing.Timer> timersOf(Place place) {
-        return timers.stream()
+        return inTurn.stream()
                 .filter(timer -> timer.inEventTime()
                         && timer.table() == place.table
                         && stages.get(timer.stage()).round() == place.round)

@@ -3,6 +3,8 @@ package io.tidetable.engine.plan;
 import static io.tidetable.engine.plan.WatermarkStreams.OUTAGE;
 import static io.tidetable.engine.plan.WatermarkStreams.pack;
 
+import io.tidetable.engine.window.Idleness;
+import org.jspecify.annotations.Nullable;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.EventTime;
@@ -101,6 +103,7 @@ public final class SourceWatermark implements EventTime {
     private final IntegerField newest;
     private final BytesField streams;
     private final DeclaredTimer tick;
+    private @Nullable Idleness idleness;
 
     SourceWatermark(DeclaredSource source, IntegerField eventTime, Duration lateness) {
         Definition.require(!lateness.isNegative(), "the lateness of " + source + " cannot be negative");
@@ -130,6 +133,14 @@ public final class SourceWatermark implements EventTime {
         Definition.require(!patience.isNegative(), source + " cannot wait for its streams for a negative time");
         patienceMillis = patience.toMillis();
         extraMillis = 0;
+        return this;
+    }
+
+    @Override
+    public EventTime advanceWhenIdle(Duration silence) {
+        Definition.require(silence.toMillis() > 0, source + " needs a silence above 0 to count as idle");
+        Definition.require(idleness == null, "advanceWhenIdle is called twice for " + source);
+        idleness = new Idleness(tick.table, silence.toMillis());
         return this;
     }
 
@@ -206,6 +217,10 @@ public final class SourceWatermark implements EventTime {
     KeyedFlow.Fold foldOf(Report kind) {
         return (report, row, context) -> {
             makeRoom(row);
+            if (idleness != null && kind != Report.FINISHED) {
+                if (report.get(reportedStream) == OUTAGE_STREAM) idleness.waitAgain(row, context.timeMillis());
+                else idleness.heard(row, context.timeMillis());
+            }
             switch (kind) {
                 case SENT -> report(report, row, context, -extraMillis);
                 case PROGRESS -> report(report, row, context, 0);
@@ -384,7 +399,12 @@ public final class SourceWatermark implements EventTime {
         heard.addAll(known.votesAndHolds());
         kept.addAll(heard);
         row.set(streams, pack(kept));
-        if (!heard.isEmpty()) row.setTimer(tick, context.timeMillis());
+        if (idleness != null) {
+            if (context.timeMillis() - firing.get(tick.time()) > OUTAGE_MILLIS) idleness.waitAgain(row, context.timeMillis());
+            long presumed = idleness.presumedTime(row, row.get(newest), context.timeMillis()) - latenessMillis;
+            if (presumed > row.get(time)) row.set(time, presumed);
+        }
+        if (!heard.isEmpty() || idleness != null) row.setTimer(tick, context.timeMillis());
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.tidetable.engine.plan;
 
+import java.util.Optional;
 import io.tidetable.wire.TimerDates;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ public record Timing(
         List<Retry> retries,
         List<Clock> clocks,
         List<Sequence> sequences,
+        List<Window> windows,
         List<Dropped> dropped) {
     /** The positions of the fields in the record of a timer's stage. Only the lineage of 0.8.0 and earlier has firings that cancel. */
     public static final int KEY = 0, TIME = 1, CANCELS = 2;
@@ -130,6 +132,14 @@ public record Timing(
                     .toList();
         }
     }
+
+    /**
+     * A window's timer, which is due when a key's values may have changed. It is in no {@link Sequence}.
+     *
+     * @param sequence the one whose time is the window's. It has none in batch time.
+     * @param reachedTables the tables that its firings can write
+     */
+    public record Window(Timer timer, int round, Optional<Sequence> sequence, List<Integer> reachedTables) {}
 
     /** The table where records waited for a stage in event time that an earlier job had, and this one lacks. */
     public record Dropped(int table, String name) {}

@@ -224,6 +224,11 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         return longAt(layout.offset(position));
     }
 
+    /** For a field that is no timer. */
+    public void setIntegerAt(int position, long value) {
+        putInteger(layout.offset(position), value);
+    }
+
     /** The bytes at that position among the table's fields. */
     public byte[] bytesAt(int position) {
         int offset = layout.offset(position);
@@ -235,16 +240,33 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         putBytes(layout.offset(position), transfer.offHeap(bytes), bytes.length);
     }
 
+    /**
+     * Returns the address of some of a field's bytes, which the caller then overwrites, having checked that the field has them.
+     *
+     * @param written stands for the change in the digest
+     */
+    public long edit(BytesField field, int index, int length, long written) {
+        int offset = offset(field.id(), field);
+        writable(offset, 0);
+        note(offset + index, written);
+        return writable((int) (tail(offset) - fields) + index, length);
+    }
+
     /** Adds bytes to the end of a field, at a cost that does not grow with it if it is the table's last string or bytes field. */
     public void append(BytesField field, byte[] bytes) {
+        append(field, transfer.offHeap(bytes), bytes.length);
+    }
+
+    /** The same for bytes off the heap, and outside the row. */
+    public void append(BytesField field, long address, int length) {
         int offset = offset(field.id(), field);
         int had = intAt(offset);
-        Shape.checkFits(field, sizeOfIndex[field.id() - firstId], (long) had + bytes.length);
+        Shape.checkFits(field, sizeOfIndex[field.id() - firstId], (long) had + length);
         long to = offset == layout.lastTailField
-                ? lengthen(offset, bytes.length)
-                : resize(offset, had + bytes.length) + had;
-        Memory.write(bytes, 0, to, bytes.length);
-        note(offset, KeyHash.of(to, bytes.length));
+                ? lengthen(offset, length)
+                : resize(offset, had + length) + had;
+        Memory.copy(address, to, length);
+        note(offset, KeyHash.of(to, length));
     }
 
     @Override

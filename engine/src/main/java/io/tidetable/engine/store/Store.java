@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.core.spi.engine.ColdRows;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.core.spi.storage.SpillFile;
@@ -58,7 +59,7 @@ public final class Store {
                 .collect(BitSet::new, BitSet::set, BitSet::or);
         layouts = catalog.tables().stream().map(RowLayout::new).toList();
         spillable = IntStream.range(0, catalog.tables().size())
-                .filter(table -> !Catalog.isBuiltIn(catalog.tables().get(table).name()))
+                .filter(table -> !Catalog.isBuiltIn(catalog.tables().get(table).name()) || catalog.tables().get(table).kind() instanceof TableKind.Panes)
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 

@@ -66,7 +66,7 @@ public final class EpochTimers {
     private final Set<String> stranded = new ConcurrentSkipListSet<>();
     private final int[] heldTables;
     private final Set<Integer> heldTablesWithRows = new ConcurrentSkipListSet<>();
-    private final Set<Integer> unfinishedSequences = new ConcurrentSkipListSet<>();
+    private final Set<Integer> unfinishedTables = new ConcurrentSkipListSet<>();
     private final AtomicLong spareSteps;
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
 
@@ -102,16 +102,9 @@ public final class EpochTimers {
         overdueMillis.accumulate(millis);
     }
 
-    /** A task has left some of the sequence's due work to the next epoch. */
-    public void leftUnfinished(Timing.Sequence sequence) {
-        unfinishedSequences.add(sequence.number());
-    }
-
-    private List<Integer> unfinishedTables() {
-        return unfinishedSequences.stream()
-                .flatMap(number -> plan.timing().sequences().get(number).reachedTables().stream())
-                .distinct()
-                .toList();
+    /** A task has left due work that writes those tables to the next epoch. */
+    public void leftUnfinished(List<Integer> tables) {
+        unfinishedTables.addAll(tables);
     }
 
     /** After the last round. */
@@ -149,6 +142,6 @@ public final class EpochTimers {
                 keepsDeadLetters,
                 List.copyOf(heldTablesWithRows),
                 new EpochRun.Delays(
-                        unfinishedTables(), watermarks.blocked(plan.timing().clocks()), contested));
+                        List.copyOf(unfinishedTables), watermarks.blocked(plan.timing().clocks()), contested));
     }
 }

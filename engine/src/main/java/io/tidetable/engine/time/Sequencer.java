@@ -98,7 +98,11 @@ final class Sequencer {
                 if (left != 0 && left <= now) timers.epoch.leftOver(now - Math.max(0, left));
             }
         }
-        if (!tookAll || !inBudget) timers.epoch.leftUnfinished(sequence);
+        if (!tookAll || !inBudget) {
+            timers.epoch.leftUnfinished(sequence.reachedTables());
+            for (Timing.Window window : plan.timing().windows())
+                if (window.timer().table() == sequence.table()) timers.epoch.leftUnfinished(window.reachedTables());
+        }
         timers.epoch.watermarks.owes(sequence, timers.earliestBefore(all), timers.earliest(all));
         for (Timing.Waiting waiting : sequence.stages())
             timers.epoch.waitingBytes.add(

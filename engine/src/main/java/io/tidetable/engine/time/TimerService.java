@@ -55,6 +55,7 @@ public final class TimerService {
         }
         if (!timing.paused()) {
             for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
+            WindowTimers.fire(timing, round, task, timers, made);
             timers.epoch.fired.add(made.takeFired());
         }
     }

@@ -1,5 +1,6 @@
 package io.tidetable.engine.tuple;
 
+import org.jspecify.annotations.Nullable;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.memory.Memory;
@@ -16,6 +17,7 @@ public final class Merger {
     private final Slots into;
     private final RecordStore store;
     private final KeyedFlow.Merge merge;
+    private final @Nullable BoundedMerge bounded;
     private final HeapBudget heap;
     private final int slotBytes;
     private final MemorySegment backup;
@@ -26,11 +28,17 @@ public final class Merger {
         this.store = store;
         this.key = key;
         this.merge = merge;
+        bounded = merge instanceof BoundedMerge growing ? growing : null;
         from = new Slots(shape);
         into = new Slots(shape);
         slotBytes = shape.slotBytes();
         backup = Memory.allocate(slotBytes);
         backupAddress = backup.address();
+    }
+
+    /** Whether the record that is shown may be merged into that entry of its key. */
+    public boolean fits(long entry) {
+        return bounded == null || bounded.fits(into.point(RecordStore.slots(entry)), from);
     }
 
     /** The entry stays as it was if the merge throws. */

@@ -9,7 +9,7 @@ import java.util.List;
 public final class DroppedTables {
     private DroppedTables() {}
 
-    /** The catalog in which the table, the tables of its waiting records and their import sources have given up their names. */
+    /** The catalog in which the table, the tables of its waiting records and windows, and their import sources have given up their names. */
     public static Catalog without(Catalog catalog, String table) {
         String prefix = Catalog.REPLACED_PREFIX + catalog.version() + ":";
         List<Catalog.Table> tables = new ArrayList<>(catalog.tables());
@@ -42,8 +42,7 @@ public final class DroppedTables {
 
     private static boolean isPartOf(String table, String name) {
         return name.equals(table)
-                || (TableKind.of(name) instanceof TableKind.Held held
-                        && held.table().equals(table));
+                || TableKind.of(name).feeds(table);
     }
 
     /** Whether another table now has the name that the replaced table of that number had. */

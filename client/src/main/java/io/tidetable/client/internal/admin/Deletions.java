@@ -205,12 +205,11 @@ final class Deletions {
                 .toList();
     }
 
-    /** The records that wait to be folded into those rows. */
+    /** The records that wait to be folded into those rows, and what their windows keep. */
     private List<RowKey> heldFor(List<RowKey> rows) {
         return client.map().catalog().tables().stream()
                 .flatMap(table -> rows.stream()
-                        .filter(row -> table.kind() instanceof TableKind.Held held
-                                && held.table().equals(row.table()))
+                        .filter(row -> table.kind().feeds(row.table()))
                         .map(row -> new RowKey(table.name(), row.key())))
                 .toList();
     }

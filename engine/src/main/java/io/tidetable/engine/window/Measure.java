@@ -1,0 +1,33 @@
+package io.tidetable.engine.window;
+
+/** What a window's field computes. */
+enum Measure {
+    COUNT,
+    SUM,
+    MIN,
+    MAX,
+    DISTINCT,
+    QUANTILE;
+
+    /** One record gives at most this many cells to a field. */
+    static final int MOST_CELLS = 2;
+
+    Aggregate newAggregate() {
+        return switch (this) {
+            case COUNT, SUM -> new Sum();
+            case MIN, MAX -> new Extreme(this == MAX);
+            case DISTINCT -> new Distinct();
+            case QUANTILE -> new Histogram();
+        };
+    }
+
+    /** @param value for a distinct count, a hash */
+    void cellsOf(long value, CellSink sink) {
+        switch (this) {
+            case COUNT, SUM -> Sum.cellsOf(value, sink);
+            case MIN, MAX -> sink.add(0, value);
+            case DISTINCT -> Distinct.cellsOf(value, sink);
+            case QUANTILE -> Histogram.cellsOf(value, sink);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.tidetable.engine.window;
+
+/**
+ * One pass that joins a row's packed panes and its log into the scratch's panes. Each field's steps are visited from the newest. So a
+ * cell that does not affect the total so far never will, because the newer steps stay in the window for longer, and it is dropped.
+ */
+final class Packing {
+    /** When the next of the written panes enters or leaves the window. */
+    long next = PaneRow.NEVER;
+
+    private final Scratch scratch;
+    private final Steps steps;
+    private final long firstStep;
+    private final long lastStep;
+    private final PaneReader packed;
+    /** How many of the log's panes are still to come. */
+    private int logged;
+
+    Packing(Scratch scratch, Steps steps, long now, PaneReader packed, int logged) {
+        this.scratch = scratch;
+        this.steps = steps;
+        this.packed = packed;
+        this.logged = logged;
+        firstStep = steps.first(now);
+        lastStep = steps.last(now);
+        scratch.panes.clear();
+    }
+
+    /** Call for each column in turn. Returns the total of its panes that the window covers. */
+    Aggregate pack(Column column) {
+        PaneWriter out = scratch.panes;
+        Aggregate total = scratch.ofWindow(column);
+        CellSink covered = (slot, value) -> {
+            if (total.merge(slot, value)) out.add(slot, total.shortened(value));
+        };
+        for (long pane; (pane = Math.max(packed.pane(), loggedPane())) >= Cells.pane(column.tag(), 0); ) {
+            long step = Cells.stepOf(pane);
+            if (Cells.tagOf(pane) != column.tag() || step < firstStep) {
+                if (pane == packed.pane()) packed.skip();
+                if (pane == loggedPane()) logged--;
+                continue;
+            }
+            out.start(pane);
+            feed(pane, scratch.ofPane(column), step <= lastStep ? covered : out);
+            if (out.end()) next = Math.min(next, step <= lastStep ? steps.leaves(step) : steps.enters(step));
+        }
+        return total;
+    }
+
+    private long loggedPane() {
+        return logged == 0 ? PaneReader.END : scratch.cells.pane(logged - 1);
+    }
+
+    private void feed(long pane, Aggregate spare, CellSink sink) {
+        if (pane != loggedPane()) {
+            packed.feed(sink);
+            return;
+        }
+        logged--;
+        if (pane != packed.pane()) {
+            scratch.cells.feedMerged(pane, spare, sink);
+            return;
+        }
+        spare.clear();
+        packed.feed(spare);
+        scratch.cells.feed(pane, spare);
+        spare.drain(sink);
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidetable.engine.window;
+
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.WindowField;
+import io.tidetable.wire.kind.TableKind;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a table's fields and its windows' panes in agreement when a client deletes or imports a row.
+ *
+ * @param paneTables the numbers of the tables with the panes of its windows
+ * @param fields the positions of the fields that only those windows write
+ * @param holdsPanes whether the table itself is a window's
+ */
+public record WindowedTable(List<Integer> paneTables, List<Integer> fields, boolean holdsPanes) {
+    public static final WindowedTable NONE = new WindowedTable(List.of(), List.of(), false);
+
+    /** In an imported row of panes, which starts with its key: the positions of the timer, and of the time when it was packed. */
+    private static final int NEXT = 1, PACKED_AT = 2;
+
+    public static WindowedTable of(Catalog catalog, Catalog.Table table) {
+        List<String> names = table.fields().stream().map(Catalog.Field::name).toList();
+        return new WindowedTable(
+                IntStream.range(0, catalog.tables().size())
+                        .filter(other -> catalog.tables().get(other).kind() instanceof TableKind.Panes panes && panes.table().equals(table.name()))
+                        .boxed()
+                        .toList(),
+                WindowField.of(catalog, table.name()).stream()
+                        .filter(WindowField::declared)
+                        .map(field -> names.indexOf(field.name()))
+                        .toList(),
+                table.kind() instanceof TableKind.Panes);
+    }
+
+    /** The windows forget the key of a row that an update has just deleted. */
+    public void afterDeleting(RowEditor row, IntFunction<RowEditor> editors) {
+        for (int table : paneTables) {
+            RowEditor panes = editors.apply(table);
+            panes.open(row.key());
+            if (panes.exists()) panes.delete();
+            panes.commit();
+        }
+    }
+
+    /** Changes a record that is to replace that row. An imported value would never fall, and imported panes have yet to be shown. */
+    public void beforeImporting(Slots record, RowEditor row) {
+        for (int field : fields) record.setNumber(record.shape().slot(1 + field), row.integerAt(field));
+        if (holdsPanes) record.setNumber(record.shape().slot(NEXT), Math.max(1, record.number(record.shape().slot(PACKED_AT))));
+    }
+}
