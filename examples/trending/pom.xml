@@ -5,7 +5,7 @@
   <groupId>io.tidetable.examples</groupId>
   <artifactId>trending</artifactId>
   <version>1</version>
-  <description>A second job: decaying scores, sketches, a look-up and a roll-up</description>
+  <description>A second job: a sliding window, a look-up and a roll-up</description>
 
   <properties>
     <tidetable.version>0.9.0-SNAPSHOT</tidetable.version>

@@ -17,13 +17,17 @@ public record Span(Duration length, Duration step, boolean onlyComplete) {
 
     public Span {
         if (step.getSeconds() < 1 || step.getNano() != 0)
-            throw new IllegalArgumentException("a window's step must be a whole number of seconds above 0, not " + step);
+            throw new IllegalArgumentException(
+                    "a window's step must be a whole number of seconds above 0, not " + step);
         if (length.compareTo(step) < 0 || length.getNano() != 0 || length.getSeconds() % step.getSeconds() != 0)
-            throw new IllegalArgumentException("a window's length must be a whole number of steps, but " + length + " is no multiple of " + step);
+            throw new IllegalArgumentException(
+                    "a window's length must be a whole number of steps, but " + length + " is no multiple of " + step);
         if (length.compareTo(MAX_LENGTH) > 0)
-            throw new IllegalArgumentException("a window may be " + MAX_LENGTH.toDays() + " days long at most, not " + length.toDays());
+            throw new IllegalArgumentException(
+                    "a window may be " + MAX_LENGTH.toDays() + " days long at most, not " + length.toDays());
         if (length.dividedBy(step) > MAX_STEPS)
-            throw new IllegalArgumentException("a window may have " + MAX_STEPS + " steps at most, but " + length + " has " + length.dividedBy(step) + " of " + step + ": take a longer step");
+            throw new IllegalArgumentException("a window may have " + MAX_STEPS + " steps at most, but " + length
+                    + " has " + length.dividedBy(step) + " of " + step + ": take a longer step");
     }
 
     /** At 12:30:20, a window of an hour in steps of a minute covers the times from 11:31:00 until before 12:31:00. */

@@ -62,12 +62,17 @@ public final class WindowBenchmark {
         int events = 1_000_000 / shrink;
         List<byte[]> blocks = new ArrayList<>();
         for (int from = 0; from < events; from += 25_000) {
-            byte[] batch = Packing.batch(IntStream.range(from, Math.min(events, from + 25_000)).mapToObj(_ -> event(now)).toList());
+            byte[] batch = Packing.batch(IntStream.range(from, Math.min(events, from + 25_000))
+                    .mapToObj(_ -> event(now))
+                    .toList());
             long start = processorNanos();
-            blocks.addAll(program.route(new Program.Input(catalog.sourceIndex("events"), "stream", from, List.of(batch)), routing));
+            blocks.addAll(program.route(
+                    new Program.Input(catalog.sourceIndex("events"), "stream", from, List.of(batch)), routing));
             nanos[0] += processorNanos() - start;
         }
-        List<Program.Task> tasks = Arrays.stream(rows).map(partition -> new Program.Task(partition, List.of())).toList();
+        List<Program.Task> tasks = Arrays.stream(rows)
+                .map(partition -> new Program.Task(partition, List.of()))
+                .toList();
         EpochRun run = program.begin(epoch, now, tasks, routing, workers);
         for (int round = 0; round < program.rounds(); round++) {
             long start = processorNanos();

@@ -1,6 +1,5 @@
 package io.tidetable.testkit;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.scan.OutputShard;
 import io.tidetable.core.spi.engine.Engine;
@@ -16,6 +15,7 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -114,7 +114,9 @@ final class Partitions {
 
     private static boolean feedsPanes(Catalog catalog, String table) {
         return TableKind.of(table) instanceof TableKind.Held held
-                && catalog.tables().stream().anyMatch(other -> other.kind() instanceof TableKind.Panes panes && panes.ahead().equals(held));
+                && catalog.tables().stream()
+                        .anyMatch(other -> other.kind() instanceof TableKind.Panes panes
+                                && panes.ahead().equals(held));
     }
 
     private List<EpochRun.Outcome> run(Program program, List<Program.Task> partitions, List<byte[]> blocks) {

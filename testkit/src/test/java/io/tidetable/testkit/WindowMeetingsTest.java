@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 /** Where windows meet deploys, updates and other stages, and what they refuse. */
 class WindowMeetingsTest {
     private static final Span MINUTE = Span.sliding(ofMinutes(1), ofSeconds(10));
-    private static final Job COUNTS = job((keyed, rows, _) -> keyed.window("recent", rows, MINUTE).count("n"));
+    private static final Job COUNTS =
+            job((keyed, rows, _) -> keyed.window("recent", rows, MINUTE).count("n"));
     private static final Job SUMS_TOO = job((keyed, rows, value) -> {
         Window window = keyed.window("recent", rows, MINUTE);
         window.sum("total", value);
@@ -73,7 +74,9 @@ class WindowMeetingsTest {
         Job none = job((_, _, _) -> {});
         try (var job = send(new JobTester(COUNTS), 1)) {
             assertThatThrownBy(() -> job.deploy(none, Map.of())).hasMessageContaining("window:rows.recent");
-            job.deploy(none, Map.of(), Set.of("window:rows.recent")).advance(ofMinutes(2)).runEpoch();
+            job.deploy(none, Map.of(), Set.of("window:rows.recent"))
+                    .advance(ofMinutes(2))
+                    .runEpoch();
             assertThat(read(job, "n")).isEqualTo(1);
             assertThat(read(job.deploy(COUNTS, Map.of()).runEpoch(), "n")).isZero();
         }
@@ -82,16 +85,20 @@ class WindowMeetingsTest {
     @Test
     void aFieldCannotChangeItsMeaning() {
         List<Body> others = List.of(
-                (keyed, rows, _) -> keyed.window("recent", rows, Span.sliding(ofMinutes(2), ofSeconds(10))).count("n"),
-                (keyed, rows, _) -> keyed.window("recent", rows, Span.tumbling(ofMinutes(1))).count("n"),
-                (keyed, rows, _) -> keyed.window("recent", rows, MINUTE.complete()).count("n"),
+                (keyed, rows, _) -> keyed.window("recent", rows, Span.sliding(ofMinutes(2), ofSeconds(10)))
+                        .count("n"),
+                (keyed, rows, _) -> keyed.window("recent", rows, Span.tumbling(ofMinutes(1)))
+                        .count("n"),
+                (keyed, rows, _) ->
+                        keyed.window("recent", rows, MINUTE.complete()).count("n"),
                 (keyed, rows, value) -> keyed.window("recent", rows, MINUTE).max("n", value),
                 (keyed, rows, _) -> keyed.window("renamed", rows, MINUTE).count("n"),
                 (_, rows, _) -> rows.integer("n"));
         try (var job = send(new JobTester(COUNTS), 1)) {
             for (Body other : others)
                 assertThatThrownBy(() -> job.deploy(job(other), Map.of()))
-                        .hasMessageContainingAll("field 'n' of table 'rows' is a count over", "give the field a new name");
+                        .hasMessageContainingAll(
+                                "field 'n' of table 'rows' is a count over", "give the field a new name");
         }
         try (var job = new JobTester(job((_, rows, _) -> rows.integer("n")))) {
             assertThatThrownBy(() -> job.deploy(COUNTS, Map.of())).hasMessageContaining("is an ordinary field");
@@ -101,7 +108,10 @@ class WindowMeetingsTest {
     @Test
     void aWindowMayTakeAnotherSpanIfItsFieldsTakeOtherNames() {
         try (var job = send(new JobTester(COUNTS), 1)) {
-            job.deploy(job((keyed, rows, _) -> keyed.window("recent", rows, Span.tumbling(ofDays(1))).count("today")), Map.of());
+            job.deploy(
+                    job((keyed, rows, _) -> keyed.window("recent", rows, Span.tumbling(ofDays(1)))
+                            .count("today")),
+                    Map.of());
             send(job, 1).advance(ofMinutes(5)).runEpoch();
             assertThat(List.of(read(job, "n"), read(job, "today"))).containsExactly(0L, 1L);
         }
@@ -110,9 +120,16 @@ class WindowMeetingsTest {
     @Test
     void anUpdateMayTestTheFieldButNotChangeItAndADeleteEmptiesTheWindow() {
         try (var job = send(send(new JobTester(COUNTS), 1), 1)) {
-            assertThatThrownBy(() -> job.update(Update.of("rows", "k").set("n", 0))).hasMessageContaining("worked out by window 'recent'");
-            assertThatThrownBy(() -> job.update(Update.of("rows:window:recent", "k").set("next", 1))).hasMessageContaining("only its window");
-            assertThat(read(job.update(Update.of("rows", "k").onlyIf("n", 2).set("ever", 9)).runEpoch(), "ever")).isEqualTo(9);
+            assertThatThrownBy(() -> job.update(Update.of("rows", "k").set("n", 0)))
+                    .hasMessageContaining("worked out by window 'recent'");
+            assertThatThrownBy(() ->
+                            job.update(Update.of("rows:window:recent", "k").set("next", 1)))
+                    .hasMessageContaining("only its window");
+            assertThat(read(
+                            job.update(Update.of("rows", "k").onlyIf("n", 2).set("ever", 9))
+                                    .runEpoch(),
+                            "ever"))
+                    .isEqualTo(9);
 
             job.update(Update.of("rows", "k").delete()).runEpoch();
             assertThat(job.rows("rows:window:recent")).isEmpty();
@@ -145,7 +162,9 @@ class WindowMeetingsTest {
         try (var job = send(new JobTester(alerts), 1)) {
             assertThat(read(job, "n")).isEqualTo(1);
             send(job.advance(ofSeconds(30)), 1).runFor(ofMinutes(1));
-            assertThat(job.output("counts")).map(record -> record.fields().getLong("n")).containsExactly(1L, 2L, 1L, 0L);
+            assertThat(job.output("counts"))
+                    .map(record -> record.fields().getLong("n"))
+                    .containsExactly(1L, 2L, 1L, 0L);
         }
     }
 
@@ -157,10 +176,12 @@ class WindowMeetingsTest {
         });
         try (var job = new JobTester(wide)) {
             while (job.deadLetters().isEmpty()) {
-                for (int i = 0; i < 1800; i++) job.send("events", Map.of("key", "k", "value", (32L + i % 32) << (i / 32)));
+                for (int i = 0; i < 1800; i++)
+                    job.send("events", Map.of("key", "k", "value", (32L + i % 32) << (i / 32)));
                 job.advance(ofMillis(500)).runEpoch();
             }
-            assertThat(job.deadLetters()).allMatch(letter -> letter.getString("cause").contains("would keep over 480000 bytes for one key"));
+            assertThat(job.deadLetters())
+                    .allMatch(letter -> letter.getString("cause").contains("would keep over 480000 bytes for one key"));
             job.advance(ofMinutes(2));
             assertThat(read(send(job, 7), "q3")).isEqualTo(7);
         }
@@ -168,20 +189,29 @@ class WindowMeetingsTest {
 
     @Test
     void mistakesAreRefusedByName() {
-        assertThatThrownBy(() -> Span.sliding(ofMinutes(1), ofSeconds(7))).hasMessageContaining("whole number of steps");
+        assertThatThrownBy(() -> Span.sliding(ofMinutes(1), ofSeconds(7)))
+                .hasMessageContaining("whole number of steps");
         assertThatThrownBy(() -> Span.tumbling(Duration.ZERO)).hasMessageContaining("whole number of seconds");
         assertThatThrownBy(() -> Span.sliding(ofDays(1), ofSeconds(1))).hasMessageContaining("1440 steps at most");
         Map<String, Body> mistakes = Map.of(
                 "has no field", (keyed, rows, _) -> keyed.window("w", rows, MINUTE),
-                "share from 0 to 1", (keyed, rows, value) -> keyed.window("w", rows, MINUTE).quantile("q", value, 95),
-                "was not declared by source", (keyed, rows, _) -> keyed.window("w", rows, MINUTE).sum("s", rows.integer("own")),
-                "leave out combine", (keyed, rows, _) -> keyed.combine((_, _) -> {}).window("w", rows, MINUTE),
-                "would expire", (keyed, rows, _) -> keyed.window("w", rows.expireAfter(ofSeconds(30)), MINUTE).count("n"),
-                "declared twice", (keyed, rows, _) -> keyed.window("w", rows, MINUTE).count("ever"),
-                "16 fields at most", (keyed, rows, _) -> {
-                    Window window = keyed.window("w", rows, MINUTE);
-                    IntStream.range(0, 17).forEach(i -> window.count("n" + i));
-                });
-        mistakes.forEach((message, body) -> assertThatThrownBy(() -> new JobTester(job(body)).close()).hasMessageContaining(message));
+                "share from 0 to 1",
+                        (keyed, rows, value) -> keyed.window("w", rows, MINUTE).quantile("q", value, 95),
+                "was not declared by source",
+                        (keyed, rows, _) -> keyed.window("w", rows, MINUTE).sum("s", rows.integer("own")),
+                "leave out combine",
+                        (keyed, rows, _) -> keyed.combine((_, _) -> {}).window("w", rows, MINUTE),
+                "would expire",
+                        (keyed, rows, _) -> keyed.window("w", rows.expireAfter(ofSeconds(30)), MINUTE)
+                                .count("n"),
+                "declared twice",
+                        (keyed, rows, _) -> keyed.window("w", rows, MINUTE).count("ever"),
+                "16 fields at most",
+                        (keyed, rows, _) -> {
+                            Window window = keyed.window("w", rows, MINUTE);
+                            IntStream.range(0, 17).forEach(i -> window.count("n" + i));
+                        });
+        mistakes.forEach((message, body) ->
+                assertThatThrownBy(() -> new JobTester(job(body)).close()).hasMessageContaining(message));
     }
 }

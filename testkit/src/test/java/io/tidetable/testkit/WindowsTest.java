@@ -68,9 +68,17 @@ class WindowsTest {
                 job.advance(Duration.ofMillis(passed));
                 for (int i = random.nextInt(5) == 0 ? 0 : random.nextInt(400); i > 0; i--) {
                     // A few are far later than the lateness allows.
-                    long at = inEventTime ? now - random.nextInt(random.nextInt(30) == 0 ? 80_000 : 10_000) : job.timeMillis() + 500;
+                    long at = inEventTime
+                            ? now - random.nextInt(random.nextInt(30) == 0 ? 80_000 : 10_000)
+                            : job.timeMillis() + 500;
                     String key = "k" + (random.nextBoolean() ? 0 : (int) StrictMath.pow(300, random.nextDouble()));
-                    all.add(send(job, new Event(key, at, random.nextLong(-500, 60_000) >> random.nextInt(8), random.nextInt(5000))));
+                    all.add(send(
+                            job,
+                            new Event(
+                                    key,
+                                    at,
+                                    random.nextLong(-500, 60_000) >> random.nextInt(8),
+                                    random.nextInt(5000))));
                 }
                 job.runEpoch();
                 if (!all.isEmpty()) assertCovers(job, all, span, inEventTime ? watermark(job) : job.timeMillis());
@@ -88,7 +96,13 @@ class WindowsTest {
         try (var job = new JobTester(job(span, true, Duration.ZERO))) {
             for (int epoch = 0; epoch < 2; epoch++) {
                 for (int i = 0; i < 150_000; i++)
-                    all.add(send(job, new Event("viral", NOON + all.size() * 60L, random.nextInt(60_000), random.nextLong(1L << 40))));
+                    all.add(send(
+                            job,
+                            new Event(
+                                    "viral",
+                                    NOON + all.size() * 60L,
+                                    random.nextInt(60_000),
+                                    random.nextLong(1L << 40))));
                 assertCovers(job.runEpoch(), all, span, watermark(job));
             }
             // The row is small again, since the watermark has followed.
@@ -103,7 +117,8 @@ class WindowsTest {
         List<Event> all = new ArrayList<>();
         try (var job = new JobTester(job(span, false, Duration.ZERO))) {
             for (int epoch = 0; epoch < 40; epoch++) {
-                for (int i = 0; epoch < 22 && i < 8000; i++) all.add(send(job, new Event("k", job.timeMillis() + 500, i, all.size() / 2)));
+                for (int i = 0; epoch < 22 && i < 8000; i++)
+                    all.add(send(job, new Event("k", job.timeMillis() + 500, i, all.size() / 2)));
                 assertCovers(job.runEpoch(), all, span, job.timeMillis());
             }
             assertThat(job.rows("rows:window:recent")).isEmpty();
@@ -139,8 +154,11 @@ class WindowsTest {
             assertThat(job.row("rows", "k").getLong("count")).isEqualTo(2);
 
             job.advance(ofHours(1)).runFor(ofSeconds(4));
-            assertThat(watermark(job)).as("senders get time to return from an outage").isEqualTo(NOON + 17_000);
-            assertThat(job.runFor(ofSeconds(2)).row("rows", "k").getLong("count")).isZero();
+            assertThat(watermark(job))
+                    .as("senders get time to return from an outage")
+                    .isEqualTo(NOON + 17_000);
+            assertThat(job.runFor(ofSeconds(2)).row("rows", "k").getLong("count"))
+                    .isZero();
             assertThat(watermark(job)).isEqualTo(NOON + 3_623_000);
         }
     }
@@ -158,19 +176,28 @@ class WindowsTest {
         long step = span.step().toMillis();
         long end = (clock / step + (span.onlyComplete() ? 0 : 1)) * step;
         Map<String, List<Event>> covered = all.stream()
-                .filter(event -> event.at < end && event.at >= end - span.length().toMillis())
+                .filter(event ->
+                        event.at < end && event.at >= end - span.length().toMillis())
                 .collect(Collectors.groupingBy(Event::key));
         Map<String, Row> rows = job.rows("rows");
         assertThat(rows.keySet()).containsAll(covered.keySet());
         rows.forEach((key, row) -> {
             List<Event> events = covered.getOrDefault(key, List.of());
-            LongSummaryStatistics values = events.stream().mapToLong(Event::value).summaryStatistics();
+            LongSummaryStatistics values =
+                    events.stream().mapToLong(Event::value).summaryStatistics();
             assertThat(List.of(row.getLong("count"), row.getLong("sum"), row.getLong("min"), row.getLong("max")))
                     .as("%s at %d", key, clock)
-                    .isEqualTo(events.isEmpty() ? List.of(0L, 0L, 0L, 0L) : List.of(values.getCount(), values.getSum(), values.getMin(), values.getMax()));
+                    .isEqualTo(
+                            events.isEmpty()
+                                    ? List.of(0L, 0L, 0L, 0L)
+                                    : List.of(values.getCount(), values.getSum(), values.getMin(), values.getMax()));
             long distinct = events.stream().mapToLong(Event::who).distinct().count();
             assertThat(row.getLong("distinct")).isCloseTo(distinct, within(distinct <= 1000 ? 0 : distinct / 25));
-            long[] even = events.stream().filter(event -> event.who % 2 == 0).mapToLong(Event::value).sorted().toArray();
+            long[] even = events.stream()
+                    .filter(event -> event.who % 2 == 0)
+                    .mapToLong(Event::value)
+                    .sorted()
+                    .toArray();
             long p90 = even.length == 0 ? 0 : even[Math.ceilDiv(even.length * 9, 10) - 1];
             assertThat(row.getLong("p90")).isCloseTo(p90, within(Math.abs(p90) / 63));
         });

@@ -42,7 +42,7 @@ public record Declarations(
         Feeds feeds,
         @Since(Format.V7) boolean everyCallWrites,
         @Since(Format.V8) Map<String, SourceNames> sourceNames,
- @Since(Format.V8) Map<String, List<WindowField>> windowFields) {
+        @Since(Format.V8) Map<String, List<WindowField>> windowFields) {
     public static final Declarations NONE = new Declarations(
             List.of(),
             0,
@@ -55,7 +55,8 @@ public record Declarations(
             Map.of(),
             Feeds.NONE,
             false,
-            Map.of(), Map.of());
+            Map.of(),
+            Map.of());
 
     /** A backup has these as JSON, and one of a release up to 0.8.0 lacks these members. */
     public Declarations {
@@ -92,7 +93,7 @@ public record Declarations(
             unnamedChanges = new TreeMap<>(from.unnamedChanges);
             ranked = new TreeMap<>(from.ranked);
             sourceNames = new TreeMap<>(from.sourceNames);
- windowFields = new TreeMap<>(from.windowFields);
+            windowFields = new TreeMap<>(from.windowFields);
         }
 
         Declarations finish() {
@@ -108,7 +109,8 @@ public record Declarations(
                     ranked,
                     feeds,
                     everyCallWrites,
-                    sourceNames, windowFields);
+                    sourceNames,
+                    windowFields);
         }
     }
 }

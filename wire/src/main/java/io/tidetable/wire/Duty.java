@@ -38,7 +38,9 @@ public record Duty(Kind kind, String name) {
         /** As {@link #RENAMED}, if events that have only the old field are to be refused. */
         REPLACED(false, "a field would be replaced: %s"),
         /** Named {@code TABLE.WINDOW}. */
-        WINDOW(false, "window '%s' would miss all later events, and its fields would keep their values and no longer fall");
+        WINDOW(
+                false,
+                "window '%s' would miss all later events, and its fields would keep their values and no longer fall");
 
         private final boolean onlyWithBacklog;
         private final String loss;

@@ -1,9 +1,9 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.codec.BigEndian;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.kind.TableKind;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -156,7 +156,8 @@ public final class RowUpdateReader {
         RowUpdate.checkKey(catalog, table(), keyLength());
         Catalog.Table table = catalog.tables().get(table());
         if (Outputs.isLog(table.name())) throw new MalformedException("only the job can write to an output");
-        if (!delete() && TableKind.holdsPanes(table.name())) throw new MalformedException("only its window can change a row of '" + table.name() + "'");
+        if (!delete() && TableKind.holdsPanes(table.name()))
+            throw new MalformedException("only its window can change a row of '" + table.name() + "'");
         List<WindowField> windowed = WindowField.of(catalog, table.name());
         List<Catalog.Field> fields = table.fields();
         BitSet named = edits > 1 ? new BitSet() : null;
@@ -177,7 +178,8 @@ public final class RowUpdateReader {
             changes |= !isCondition();
             for (WindowField owned : windowed)
                 if (!isCondition() && owned.declared() && owned.name().equals(field.name()))
-                    throw FieldChecks.invalid(field, "is worked out by window '" + owned.window() + "', so an update cannot change it");
+                    throw FieldChecks.invalid(
+                            field, "is worked out by window '" + owned.window() + "', so an update cannot change it");
             if (add() && field.type() != FieldType.INTEGER && field.type() != FieldType.DOUBLE)
                 throw FieldChecks.invalid(field, "is not a number, so nothing can be added to it");
             FieldChecks.value(field, bytes, valueStart, cursor);

@@ -229,7 +229,8 @@ final class FoldExecutor {
                 boolean written = row.isWritten();
                 row.commit();
                 if (dropped != null && written) dropped.deletePages();
-                if (update.delete() && written) plan.windowed(table).afterDeleting(row, panes -> editors.of(task, panes));
+                if (update.delete() && written)
+                    plan.windowed(table).afterDeleting(row, panes -> editors.of(task, panes));
             } catch (ArithmeticException overflow) {
                 row.rollBack();
                 task.unapplied.add(from + i);
@@ -454,8 +455,8 @@ final class FoldExecutor {
         ChangeFeed feed = changes.of(task, stage.table());
         if (feed == null) row.open(probe, record.address(stage.key()), record.length(stage.key()));
         else feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
-        if (!beingRestored) plan.windowed(stage.table()).beforeImporting(record, row);
         boolean imported = stage.id() < firstRestoringStage;
+        if (!beingRestored) plan.windowed(stage.table()).beforeImporting(record, imported ? 1 : 2, row);
         if (imported) row.replace(record, 1);
         else row.restore(record);
         if (feed != null) {

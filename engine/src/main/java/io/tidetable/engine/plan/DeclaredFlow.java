@@ -1,7 +1,5 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.api.Window;
-import io.tidetable.api.Span;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.EventTime;
 import io.tidetable.api.Flow;
@@ -9,8 +7,10 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
+import io.tidetable.api.Span;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
+import io.tidetable.api.Window;
 import io.tidetable.engine.plan.step.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,7 +162,9 @@ class DeclaredFlow implements Flow {
         @Override
         public Window window(String name, Table table, Span span) {
             Definition.require(merge == null, "window '" + name + "' merges its records itself: leave out combine");
-            return new DeclaredWindow(DeclaredFlow.this, key, order, name, schema.job.own(table, DeclaredTable.class), span).handle;
+            return new DeclaredWindow(
+                            DeclaredFlow.this, key, order, name, schema.job.own(table, DeclaredTable.class), span)
+                    .handle;
         }
 
         private String checked(String name) {

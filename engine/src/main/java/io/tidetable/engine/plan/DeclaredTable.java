@@ -2,7 +2,6 @@ package io.tidetable.engine.plan;
 
 import static io.tidetable.engine.plan.Definition.require;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.api.CappedList;
 import io.tidetable.api.Changes;
 import io.tidetable.api.DistinctCount;
@@ -18,6 +17,7 @@ import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.ListText;
+import io.tidetable.wire.kind.TableKind;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -2,28 +2,28 @@ package io.tidetable.engine.plan;
 
 import static io.tidetable.engine.plan.Definition.require;
 
-import io.tidetable.wire.catalog.WindowField;
-import io.tidetable.engine.window.WindowChanges;
-import java.util.stream.Stream;
-import java.util.BitSet;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.window.WindowChanges;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.FieldChanges;
+import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.kind.TableKind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A job's timers, event times and stages in event time, as it declared them. */
@@ -121,8 +121,13 @@ final class DeclaredTiming {
                         table.name(),
                         old < 0 ? List.of() : WindowField.of(catalog, table.name()),
                         previous == null || old < 0 ? List.of() : names(previous.tables().get(old).fields().stream()),
-                        names(job.all(DeclaredTable.class).stream().filter(each -> each.name.equals(table.name())).flatMap(each -> each.fields.stream())),
-                        windows.stream().filter(window -> window.table.name.equals(table.name())).flatMap(window -> window.fields.stream()).toList());
+                        names(job.all(DeclaredTable.class).stream()
+                                .filter(each -> each.name.equals(table.name()))
+                                .flatMap(each -> each.fields.stream())),
+                        windows.stream()
+                                .filter(window -> window.table.name.equals(table.name()))
+                                .flatMap(window -> window.fields.stream())
+                                .toList());
                 if (!merged.isEmpty()) draft.windowFields.put(table.name(), merged);
             }
         });
@@ -212,7 +217,8 @@ final class DeclaredTiming {
                         timer.number(), timer.stage(), firstRetryStage + retries.size() * Timing.Retry.STAGES));
         List<Timing.Timer> others = new ArrayList<>(planned);
         for (DeclaredWindow window : windows) others.remove(planned.get(timers.indexOf(window.next)));
-        List<Timing.Sequence> inEventTime = new Sequences(stages, watches, planned, others).plan(this, planner, catalog);
+        List<Timing.Sequence> inEventTime =
+                new Sequences(stages, watches, planned, others).plan(this, planner, catalog);
         List<Timing.Window> sliding = new ArrayList<>();
         for (DeclaredWindow window : windows) {
             window.place(catalog);
@@ -223,7 +229,9 @@ final class DeclaredTiming {
             sliding.add(new Timing.Window(
                     timer,
                     stages.get(timer.stage()).round(),
-                    inEventTime.stream().filter(sequence -> timer.inEventTime() && sequence.table() == timer.table()).findFirst(),
+                    inEventTime.stream()
+                            .filter(sequence -> timer.inEventTime() && sequence.table() == timer.table())
+                            .findFirst(),
                     reach.tablesWrittenBy(reached)));
         }
         sliding.sort(Comparator.comparingInt(window -> window.timer().stage()));
@@ -235,7 +243,7 @@ final class DeclaredTiming {
                 retries,
                 plannedClocks,
                 inEventTime,
- sliding,
+                sliding,
                 dropped(catalog));
     }
 

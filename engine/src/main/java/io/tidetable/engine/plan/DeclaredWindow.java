@@ -33,7 +33,13 @@ final class DeclaredWindow implements WindowFields.Site {
     /** The positions of the table's fields that an earlier job's window of this name had, and this one lacks. */
     private int[] dropped = {};
 
-    DeclaredWindow(DeclaredFlow from, BinaryField key, DeclaredSequence.@Nullable Order order, String name, DeclaredTable table, Span span) {
+    DeclaredWindow(
+            DeclaredFlow from,
+            BinaryField key,
+            DeclaredSequence.@Nullable Order order,
+            String name,
+            DeclaredTable table,
+            Span span) {
         Definition job = table.job;
         Definition.checkName("window", name, job.stages.stream().map(DeclaredStage::name));
         this.name = name;
@@ -76,7 +82,12 @@ final class DeclaredWindow implements WindowFields.Site {
     @Override
     public IntegerField declare(String field, String measure) {
         String meaning = "%s over %s%s in steps of %s of %s time"
-                .formatted(measure, span.onlyComplete() ? "a complete " : "", span.length(), span.step(), ahead == null ? "batch" : "event");
+                .formatted(
+                        measure,
+                        span.onlyComplete() ? "a complete " : "",
+                        span.length(),
+                        span.step(),
+                        ahead == null ? "batch" : "event");
         IntegerField declared = table.integer(field);
         fields.add(new WindowField(field, name, meaning, true));
         return declared;
@@ -86,12 +97,14 @@ final class DeclaredWindow implements WindowFields.Site {
         require(!fields.isEmpty(), this + " has no field: call count, sum, min, max, distinct or quantile");
         require(
                 table.expiryMillis == 0 || table.expiryMillis > span.length().toMillis(),
-                "the rows of " + table + " would expire while " + this + " still covers their records: give expireAfter more than " + span.length());
+                "the rows of " + table + " would expire while " + this
+                        + " still covers their records: give expireAfter more than " + span.length());
     }
 
     /** A dropped field falls to 0 as its cells go. Otherwise it would be stuck at its last value, even if a later job brought it back. */
     void place(Catalog catalog) {
-        List<String> names = Planner.placed(table, catalog).stream().map(Catalog.Field::name).toList();
+        List<String> names =
+                Planner.placed(table, catalog).stream().map(Catalog.Field::name).toList();
         dropped = WindowField.of(catalog, table.name).stream()
                 .filter(field -> field.window().equals(name) && !field.declared())
                 .mapToInt(field -> names.indexOf(field.name()))

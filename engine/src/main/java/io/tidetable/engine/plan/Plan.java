@@ -1,10 +1,10 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.wire.kind.TableKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

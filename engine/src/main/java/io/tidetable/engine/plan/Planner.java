@@ -1,10 +1,10 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.catalog.OutputFloors;
@@ -149,7 +149,9 @@ public final class Planner {
                 inlets,
                 watches,
                 timing,
- catalog.tables().stream().map(table -> WindowedTable.of(catalog, table)).toList());
+                catalog.tables().stream()
+                        .map(table -> WindowedTable.of(catalog, table))
+                        .toList());
     }
 
     /** A record that came late would only be late again, so it goes straight to the job's own fold. */

@@ -24,7 +24,7 @@ final class Sequences {
             new TreeMap<>(Comparator.comparingInt(Place::round).thenComparingInt(Place::table));
 
     Sequences(List<Plan.Stage> stages, List<Watch> watches, List<Timing.Timer> timers, List<Timing.Timer> inTurn) {
- this.inTurn = inTurn;
+        this.inTurn = inTurn;
         this.stages = stages;
         reach = new Reach(stages, watches);
         this.timers = timers;

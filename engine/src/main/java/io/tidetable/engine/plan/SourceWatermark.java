@@ -3,8 +3,6 @@ package io.tidetable.engine.plan;
 import static io.tidetable.engine.plan.WatermarkStreams.OUTAGE;
 import static io.tidetable.engine.plan.WatermarkStreams.pack;
 
-import io.tidetable.engine.window.Idleness;
-import org.jspecify.annotations.Nullable;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.EventTime;
@@ -17,6 +15,7 @@ import io.tidetable.api.Tuple;
 import io.tidetable.engine.plan.PartitionJumps.Jump;
 import io.tidetable.engine.plan.WatermarkStreams.Entry;
 import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.window.Idleness;
 import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source's watermark. It is the one row of a table, {@code SOURCE_time}, so it is saved, recovered and read as any row
@@ -400,7 +400,8 @@ public final class SourceWatermark implements EventTime {
         kept.addAll(heard);
         row.set(streams, pack(kept));
         if (idleness != null) {
-            if (context.timeMillis() - firing.get(tick.time()) > OUTAGE_MILLIS) idleness.waitAgain(row, context.timeMillis());
+            if (context.timeMillis() - firing.get(tick.time()) > OUTAGE_MILLIS)
+                idleness.waitAgain(row, context.timeMillis());
             long presumed = idleness.presumedTime(row, row.get(newest), context.timeMillis()) - latenessMillis;
             if (presumed > row.get(time)) row.set(time, presumed);
         }

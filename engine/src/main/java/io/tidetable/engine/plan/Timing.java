@@ -1,9 +1,9 @@
 package io.tidetable.engine.plan;
 
-import java.util.Optional;
 import io.tidetable.wire.TimerDates;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

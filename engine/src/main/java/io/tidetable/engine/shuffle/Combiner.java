@@ -149,7 +149,8 @@ public final class Combiner {
     /** Whether a merged entry is of that stage, has the key of the record that the merger shows, and has room for that. */
     private static boolean isOf(long sum, int stage, Merger merger) {
         return RecordStore.stage(sum) == stage
-                && Slots.haveSameRun(merger.from.slots() + merger.key, RecordStore.slots(sum) + merger.key) && merger.fits(sum);
+                && Slots.haveSameRun(merger.from.slots() + merger.key, RecordStore.slots(sum) + merger.key)
+                && merger.fits(sum);
     }
 
     private void merge(Merger merger, int stage, long sum, long weight) {

@@ -262,9 +262,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         int offset = offset(field.id(), field);
         int had = intAt(offset);
         Shape.checkFits(field, sizeOfIndex[field.id() - firstId], (long) had + length);
-        long to = offset == layout.lastTailField
-                ? lengthen(offset, length)
-                : resize(offset, had + length) + had;
+        long to = offset == layout.lastTailField ? lengthen(offset, length) : resize(offset, had + length) + had;
         Memory.copy(address, to, length);
         note(offset, KeyHash.of(to, length));
     }

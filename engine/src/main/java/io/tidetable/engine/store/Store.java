@@ -1,6 +1,5 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.core.spi.engine.ColdRows;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.core.spi.storage.SpillFile;
@@ -11,6 +10,7 @@ import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.engine.store.row.Version;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.kind.TableKind;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +59,8 @@ public final class Store {
                 .collect(BitSet::new, BitSet::set, BitSet::or);
         layouts = catalog.tables().stream().map(RowLayout::new).toList();
         spillable = IntStream.range(0, catalog.tables().size())
-                .filter(table -> !Catalog.isBuiltIn(catalog.tables().get(table).name()) || catalog.tables().get(table).kind() instanceof TableKind.Panes)
+                .filter(table -> !Catalog.isBuiltIn(catalog.tables().get(table).name())
+                        || catalog.tables().get(table).kind() instanceof TableKind.Panes)
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 

@@ -142,6 +142,8 @@ public final class EpochTimers {
                 keepsDeadLetters,
                 List.copyOf(heldTablesWithRows),
                 new EpochRun.Delays(
-                        List.copyOf(unfinishedTables), watermarks.blocked(plan.timing().clocks()), contested));
+                        List.copyOf(unfinishedTables),
+                        watermarks.blocked(plan.timing().clocks()),
+                        contested));
     }
 }

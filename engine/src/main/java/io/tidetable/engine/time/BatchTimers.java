@@ -27,7 +27,8 @@ final class BatchTimers {
         this.made = made;
         all = timing.timers().stream()
                 .filter(timer -> !timer.inEventTime())
-.filter(timer -> timing.windows().stream().noneMatch(window -> window.timer().equals(timer)))
+                .filter(timer -> timing.windows().stream()
+                        .noneMatch(window -> window.timer().equals(timer)))
                 .sorted(Timing.Timer.IN_TURN)
                 .toList();
         byTable = all.stream().collect(Collectors.groupingBy(Timing.Timer::table));

@@ -1,10 +1,10 @@
 package io.tidetable.engine.tuple;
 
-import org.jspecify.annotations.Nullable;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.memory.Memory;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one stage's merge on the entries of a {@link RecordStore}. */
 public final class Merger {

@@ -1,7 +1,7 @@
 package io.tidetable.engine.window;
 
-import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
 import java.util.Arrays;
 
 /**
@@ -90,8 +90,8 @@ final class Distinct implements Aggregate {
         Arrays.sort(losers, 0, count);
         int next = 0;
         used.sort();
- for (int i = 0; i < used.size(); i++) {
- int slot = used.get(i);
+        for (int i = 0; i < used.size(); i++) {
+            int slot = used.get(i);
             long winner = (long) slot << Integer.SIZE | registers[slot];
             while (next < count && losers[next] < winner) sink.add(slot, (int) losers[next++]);
             sink.add(slot, shortened(registers[slot]));
@@ -108,7 +108,8 @@ final class Distinct implements Aggregate {
         if (isFew()) {
             Memory.putLong(at + TALLY, cells);
             for (int i = 0; i < used.size(); i++) enter(at + BODY, places, used.get(i), registers[used.get(i)]);
-            for (int i = 0; i < loserCount; i++) enter(at + BODY, places, (int) (losers[i] >>> Integer.SIZE), (int) losers[i]);
+            for (int i = 0; i < loserCount; i++)
+                enter(at + BODY, places, (int) (losers[i] >>> Integer.SIZE), (int) losers[i]);
             return;
         }
         long weights = 0;
@@ -155,7 +156,9 @@ final class Distinct implements Aggregate {
         int used = summary.getInt(USED);
         long cells = summary.getLong(TALLY);
         boolean known = false;
-        for (int place = home(slot, places), left = places; left > 0; left--, place = place + 1 == places ? 0 : place + 1) {
+        for (int place = home(slot, places), left = places;
+                left > 0;
+                left--, place = place + 1 == places ? 0 : place + 1) {
             int other = summary.getInt(BODY + place * Integer.BYTES);
             if (other == cell) return true;
             if (other != 0) {
@@ -183,7 +186,8 @@ final class Distinct implements Aggregate {
     /** The sum of x, and of x to the power of 2^k times 2^(k-1) for each k above 0. */
     private static double sigma(double x) {
         double sum = x;
-        for (double weight = 1, power = x * x; sum + power * weight > sum; weight *= 2, power *= power) sum += power * weight;
+        for (double weight = 1, power = x * x; sum + power * weight > sum; weight *= 2, power *= power)
+            sum += power * weight;
         return sum;
     }
 }

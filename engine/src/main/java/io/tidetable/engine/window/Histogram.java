@@ -1,7 +1,7 @@
 package io.tidetable.engine.window;
 
-import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
 
 /**
  * Counts values for a quantile. A cell's slot is a bucket, of which each doubling of the value has 32. Negative values mirror the others.
@@ -58,7 +58,7 @@ final class Histogram implements Aggregate {
     @Override
     public void drain(CellSink sink) {
         used.sort();
- for (int i = 0; i < used.size(); i++) sink.add(used.get(i), counts[used.get(i)]);
+        for (int i = 0; i < used.size(); i++) sink.add(used.get(i), counts[used.get(i)]);
     }
 
     @Override
@@ -67,7 +67,7 @@ final class Histogram implements Aggregate {
         out.addLong(total);
         out.addLong(0);
         used.sort();
- for (int i = 0; i < used.size(); i++) out.addLong((long) used.get(i) << COUNT_BITS | counts[used.get(i)]);
+        for (int i = 0; i < used.size(); i++) out.addLong((long) used.get(i) << COUNT_BITS | counts[used.get(i)]);
         int end = out.size() - header;
         Memory.putLong(out.start() + header + END, end);
         Summary.blank(out, (2 + end / Long.BYTES / 4) * Long.BYTES);

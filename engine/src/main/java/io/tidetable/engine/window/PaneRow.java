@@ -19,11 +19,15 @@ final class PaneRow {
     private static final int SUMMARIES_BYTES = 255_000;
 
     private static final int SMALL_LOG_BYTES = 1024;
+    private static final byte[] NO_BYTES = {};
 
     /** The time of the clock when the row was last packed, for which its summaries were made. */
     private final IntegerField packedAt;
     /** When the next pane enters or leaves, or 0 if the row must be packed before it is read. */
     private final IntegerField changesAt;
+
+    /** The most that its summaries and panes have taken since the row was made. */
+    private final IntegerField mostBytes;
 
     private final BytesField summaries;
     private final BytesField panes;
@@ -36,6 +40,7 @@ final class PaneRow {
         this.steps = steps;
         packedAt = table.integer("packed_at");
         changesAt = table.integer("changes_at");
+        mostBytes = table.integer("most_bytes");
         summaries = table.bytes("summaries", SUMMARIES_BYTES);
         panes = table.bytes("panes", MAX_PANE_BYTES);
         log = table.bytes("log", Partials.MAX_BYTES);
@@ -65,7 +70,9 @@ final class PaneRow {
         ((RowEditor) row).append(log, cells.start(), cells.size());
         long had = row.get(changesAt);
         if (had == 0) return;
-        long changes = row.length(log) > SMALL_LOG_BYTES + 2 * row.length(panes) ? 0 : Math.min(had, summarize((RowEditor) row, cells));
+        long changes = row.length(log) > SMALL_LOG_BYTES + 2 * row.length(panes)
+                ? 0
+                : Math.min(had, summarize((RowEditor) row, cells));
         if (changes != had) row.set(changesAt, changes);
     }
 
@@ -108,9 +115,13 @@ final class PaneRow {
         var packing = new Packing(scratch, steps, now, new PaneReader(row.get(panes)), scratch.cells.sort());
         scratch.summaries.truncate(0);
         for (Column column : columns.all) Summary.write(scratch.summaries, column, packing.pack(column));
-        // A new row has no spare room, and no old bytes that a change would have to save.
-        row.delete();
+        long bytes = (long) scratch.summaries.size() + scratch.panes.size();
+        // A row keeps its room, unless it is deleted and made again.
+        if (packing.next == NEVER || bytes < row.get(mostBytes) / 2) row.delete();
         if (packing.next == NEVER) return;
+        if (bytes > row.get(mostBytes)) row.set(mostBytes, bytes);
+        row.set(log, NO_BYTES);
+        row.set(panes, NO_BYTES);
         row.set(packedAt, now);
         row.set(changesAt, packing.next);
         editor.setBytes(summaries, scratch.summaries.start(), scratch.summaries.size());

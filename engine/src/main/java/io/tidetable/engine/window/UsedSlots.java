@@ -30,7 +30,8 @@ final class UsedSlots {
         }
         for (int i = 0; i < size; i++) bits[slots[i] >>> 6] |= 1L << slots[i];
         for (int word = 0, next = 0; next < size; bits[word++] = 0)
-            for (long left = bits[word]; left != 0; left &= left - 1) slots[next++] = word << 6 | Long.numberOfTrailingZeros(left);
+            for (long left = bits[word]; left != 0; left &= left - 1)
+                slots[next++] = word << 6 | Long.numberOfTrailingZeros(left);
     }
 
     void clear() {

@@ -18,24 +18,31 @@ public final class WindowChanges {
      * @param now those that are fields of its windows
      * @throws IllegalArgumentException if a field would change its meaning
      */
-    public static List<WindowField> merge(String table, List<WindowField> known, List<String> stored, List<String> declared, List<WindowField> now) {
+    public static List<WindowField> merge(
+            String table, List<WindowField> known, List<String> stored, List<String> declared, List<WindowField> now) {
         Map<String, WindowField> merged = new LinkedHashMap<>();
         for (WindowField old : known) merged.put(old.name(), old.dropped());
         for (WindowField field : now) {
             WindowField old = merged.put(field.name(), field);
-            if (old == null && stored.contains(field.name())) throw refusal(table, field.name(), "an ordinary field", field.describe());
-            if (old != null && !old.equals(field.dropped())) throw refusal(table, field.name(), old.describe(), field.describe());
+            if (old == null && stored.contains(field.name()))
+                throw refusal(table, field.name(), "an ordinary field", field.describe());
+            if (old != null && !old.equals(field.dropped()))
+                throw refusal(table, field.name(), old.describe(), field.describe());
             for (WindowField other : known)
                 if (other.window().equals(field.window())
                         && !other.name().equals(field.name())
-                        && WindowFields.tagOf(other.name()) == WindowFields.tagOf(field.name())) throw WindowFields.clash(field.name(), other.name());
+                        && WindowFields.tagOf(other.name()) == WindowFields.tagOf(field.name()))
+                    throw WindowFields.clash(field.name(), other.name());
         }
         for (WindowField field : merged.values())
-            if (!field.declared() && declared.contains(field.name())) throw refusal(table, field.name(), field.describe(), "an ordinary field");
+            if (!field.declared() && declared.contains(field.name()))
+                throw refusal(table, field.name(), field.describe(), "an ordinary field");
         return List.copyOf(merged.values());
     }
 
     private static IllegalArgumentException refusal(String table, String field, String was, String becomes) {
-        return new IllegalArgumentException("field '%s' of table '%s' is %s, and cannot become %s: give the field a new name".formatted(field, table, was, becomes));
+        return new IllegalArgumentException(
+                "field '%s' of table '%s' is %s, and cannot become %s: give the field a new name"
+                        .formatted(field, table, was, becomes));
     }
 }

@@ -1,6 +1,5 @@
 package io.tidetable.engine.window;
 
-import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.BinaryField;
@@ -8,6 +7,7 @@ import io.tidetable.api.Field;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Tuple;
 import io.tidetable.api.Window;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -85,7 +85,8 @@ public final class WindowFields implements Window {
     @Override
     public IntegerField quantile(String name, IntegerField of, double share) {
         if (!(share >= 0 && share <= 1))
-            throw new IllegalArgumentException("quantile '" + name + "' needs a share from 0 to 1, such as 0.95, not " + share);
+            throw new IllegalArgumentException(
+                    "quantile '" + name + "' needs a share from 0 to 1, such as 0.95, not " + share);
         return add(name, Measure.QUANTILE, valueOf(of), share);
     }
 
@@ -95,9 +96,13 @@ public final class WindowFields implements Window {
     }
 
     private IntegerField add(String name, Measure measure, ToLongFunction<Tuple> value, double share) {
-        long quantiles = Arrays.stream(folds.columns.all).filter(column -> column.measure() == Measure.QUANTILE).count();
-        if (folds.columns.all.length == Columns.MOST || (measure == Measure.QUANTILE && quantiles == Columns.MOST_QUANTILES))
-            throw new IllegalArgumentException(site + " may have " + Columns.MOST + " fields at most, of which " + Columns.MOST_QUANTILES + " may be quantiles: declare another window for '" + name + "'");
+        long quantiles = Arrays.stream(folds.columns.all)
+                .filter(column -> column.measure() == Measure.QUANTILE)
+                .count();
+        if (folds.columns.all.length == Columns.MOST
+                || (measure == Measure.QUANTILE && quantiles == Columns.MOST_QUANTILES))
+            throw new IllegalArgumentException(site + " may have " + Columns.MOST + " fields at most, of which "
+                    + Columns.MOST_QUANTILES + " may be quantiles: declare another window for '" + name + "'");
         String what = measure.name().toLowerCase(Locale.ROOT) + (measure == Measure.QUANTILE ? " " + share : "");
         IntegerField shown = site.declare(name, what);
         int tag = tagOf(name);
@@ -113,6 +118,8 @@ public final class WindowFields implements Window {
     }
 
     public static IllegalArgumentException clash(String name, String other) {
-        return new IllegalArgumentException("the names '%s' and '%s' happen to have the same hash, so one window cannot tell them apart: give '%s' another name".formatted(name, other, name));
+        return new IllegalArgumentException(
+                "the names '%s' and '%s' happen to have the same hash, so one window cannot tell them apart: give '%s' another name"
+                        .formatted(name, other, name));
     }
 }

@@ -49,7 +49,14 @@ public final class WindowFolds {
      * @param next the timer of the table of panes, which is due when a key's values may have changed
      * @param partials a blank schema, as {@code values} is
      */
-    public WindowFolds(String name, Span span, @Nullable IntegerField eventTime, Table panes, Timer next, Schema partials, Schema values) {
+    public WindowFolds(
+            String name,
+            Span span,
+            @Nullable IntegerField eventTime,
+            Table panes,
+            Timer next,
+            Schema partials,
+            Schema values) {
         this.name = name;
         this.eventTime = eventTime;
         this.next = next;
@@ -63,7 +70,10 @@ public final class WindowFolds {
     /** The input of {@link #gather}. In batch time the cells are of step 0, since only that stage knows the time. */
     public KeyedFlow combined(Flow records, BinaryField key) {
         return records.filter(columns::cover)
-                .map(partials.schema, (record, partial) -> partials.fill(partial, record, key, eventTime == null ? 0 : steps.of(record.get(eventTime))))
+                .map(
+                        partials.schema,
+                        (record, partial) -> partials.fill(
+                                partial, record, key, eventTime == null ? 0 : steps.of(record.get(eventTime))))
                 .keyBy(partials.key)
                 .combine(partials);
     }
@@ -89,8 +99,9 @@ public final class WindowFolds {
 
     private void addOrFail(Tuple partial, Row row, long reachedMillis, long laterSteps) {
         if (!add(partial, row, reachedMillis, laterSteps, PaneRow.MAX_PANE_BYTES))
-            throw new IllegalArgumentException("window '%s' would keep over %d bytes for one key: give it a longer step, or move some of its quantiles and distinct counts to another window"
-                    .formatted(name, PaneRow.MAX_PANE_BYTES));
+            throw new IllegalArgumentException(
+                    "window '%s' would keep over %d bytes for one key: give it a longer step, or move some of its quantiles and distinct counts to another window"
+                            .formatted(name, PaneRow.MAX_PANE_BYTES));
     }
 
     /**
@@ -105,11 +116,13 @@ public final class WindowFolds {
         partials.read(partial, scratch.cells, laterSteps);
         Buffer cells = columns.merge(scratch, steps.first(clock), Cells.LAST_STEP).bytes;
         if (cells.size() == 0) return true;
-        if (!panes.hasRoom(row, cells.size(), limit) && (!panes.isPacked(row) || clock > panes.clock(row))) packEarly(row, clock);
+        if (!panes.hasRoom(row, cells.size(), limit) && (!panes.isPacked(row) || clock > panes.clock(row)))
+            packEarly(row, clock);
         if (!panes.hasRoom(row, cells.size(), limit)) return false;
         panes.add(row, cells);
         long oldest = Cells.LAST_STEP;
-        for (long at = cells.start(); at < cells.end(); at += Cells.BYTES) oldest = Math.min(oldest, Cells.stepOf(Cells.paneAt(at)));
+        for (long at = cells.start(); at < cells.end(); at += Cells.BYTES)
+            oldest = Math.min(oldest, Cells.stepOf(Cells.paneAt(at)));
         long due = Math.max(1, Math.max(clock, steps.enters(oldest)));
         if (row.timer(next) == 0 || due < row.timer(next)) row.setTimer(next, due);
         return true;
@@ -119,7 +132,7 @@ public final class WindowFolds {
     private void packEarly(Row row, long clock) {
         long due = row.timer(next);
         panes.pack(row, clock);
-        if (due != 0) row.setTimer(next, due);
+        if (due != 0 && row.timer(next) == 0) row.setTimer(next, due);
     }
 
     private void emitByStep(Tuple partial, Context context) {

@@ -19,14 +19,15 @@ import java.util.stream.IntStream;
 public record WindowedTable(List<Integer> paneTables, List<Integer> fields, boolean holdsPanes) {
     public static final WindowedTable NONE = new WindowedTable(List.of(), List.of(), false);
 
-    /** In an imported row of panes, which starts with its key: the positions of the timer, and of the time when it was packed. */
-    private static final int NEXT = 1, PACKED_AT = 2;
+    /** In a row of panes: the positions of the timer, and of the time when it was packed. */
+    private static final int NEXT = 0, PACKED_AT = 1;
 
     public static WindowedTable of(Catalog catalog, Catalog.Table table) {
         List<String> names = table.fields().stream().map(Catalog.Field::name).toList();
         return new WindowedTable(
                 IntStream.range(0, catalog.tables().size())
-                        .filter(other -> catalog.tables().get(other).kind() instanceof TableKind.Panes panes && panes.table().equals(table.name()))
+                        .filter(other -> catalog.tables().get(other).kind() instanceof TableKind.Panes panes
+                                && panes.table().equals(table.name()))
                         .boxed()
                         .toList(),
                 WindowField.of(catalog, table.name()).stream()
@@ -46,9 +47,16 @@ public record WindowedTable(List<Integer> paneTables, List<Integer> fields, bool
         }
     }
 
-    /** Changes a record that is to replace that row. An imported value would never fall, and imported panes have yet to be shown. */
-    public void beforeImporting(Slots record, RowEditor row) {
-        for (int field : fields) record.setNumber(record.shape().slot(1 + field), row.integerAt(field));
-        if (holdsPanes) record.setNumber(record.shape().slot(NEXT), Math.max(1, record.number(record.shape().slot(PACKED_AT))));
+    /**
+     * Changes a record that is to replace that row. An imported value would never fall, and imported panes have yet to be shown.
+     *
+     * @param first the position in the record of the row's first field
+     */
+    public void beforeImporting(Slots record, int first, RowEditor row) {
+        for (int field : fields) record.setNumber(record.shape().slot(first + field), row.integerAt(field));
+        if (holdsPanes)
+            record.setNumber(
+                    record.shape().slot(first + NEXT),
+                    Math.max(1, record.number(record.shape().slot(first + PACKED_AT))));
     }
 }

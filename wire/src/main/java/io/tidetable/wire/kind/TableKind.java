@@ -54,7 +54,8 @@ public sealed interface TableKind {
         // chance.
         if (name.startsWith(Held.INFIX, name.indexOf(':'))) return held(name);
         int colon = name.indexOf(':');
-        if (name.startsWith(Panes.INFIX, colon)) return new Panes(name.substring(0, colon), name.substring(colon + Panes.INFIX.length()));
+        if (name.startsWith(Panes.INFIX, colon))
+            return new Panes(name.substring(0, colon), name.substring(colon + Panes.INFIX.length()));
         if (name.startsWith(Replaced.PREFIX))
             return new Replaced(name.substring(name.indexOf(':', Replaced.PREFIX.length()) + 1));
         return name.startsWith(Log.PREFIX) ? new Log(name.substring(Log.PREFIX.length())) : new Unknown();
@@ -67,7 +68,8 @@ public sealed interface TableKind {
 
     /** Whether this table's rows are on their way into the rows of the same keys in that table. */
     default boolean feeds(String table) {
-        return (this instanceof Held held && held.table.equals(table)) || (this instanceof Panes panes && panes.table.equals(table));
+        return (this instanceof Held held && held.table.equals(table))
+                || (this instanceof Panes panes && panes.table.equals(table));
     }
 
     /** Whether that table is a window's, or was until it was dropped or replaced. */

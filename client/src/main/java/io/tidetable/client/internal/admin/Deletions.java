@@ -20,7 +20,6 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.erasure.KeyField;
 import io.tidetable.wire.erasure.KeyHolder;
-import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;

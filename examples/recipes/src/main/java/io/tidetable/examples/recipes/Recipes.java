@@ -4,22 +4,21 @@ import io.tidetable.api.BooleanField;
 import io.tidetable.api.CappedList;
 import io.tidetable.api.Changes;
 import io.tidetable.api.DistinctCount;
-import io.tidetable.api.DoubleField;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.MutableTuple;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
+import io.tidetable.api.Span;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import java.time.Duration;
 
 /** The recipes of docs/recipes.md, which explains them. Each method stands alone. */
 public final class Recipes implements Job {
-    private static final double HALF_LIFE_MILLIS = 3_600_000;
-
     private record Plays(
             Source source, StringField viewer, StringField video, StringField country, IntegerField time) {}
 
@@ -62,19 +61,15 @@ public final class Recipes implements Job {
         StringField playedIn = local.string("country", 2);
         Table trends = job.table("trends").expireAfter(Duration.ofDays(1));
         StringField country = trends.string("country", 2);
-        DoubleField heat = trends.real("heat");
-        plays.source
+        KeyedFlow byKey = plays.source
                 .map(local, (play, out) -> {
                     out.set(key, play.get(plays.country) + "/" + play.get(plays.video));
                     out.set(playedIn, play, plays.country);
                 })
-                .keyBy(key)
-                .fold("heat_up", trends, (play, row, context) -> {
-                    double now = context.timeMillis() / HALF_LIFE_MILLIS;
-                    double score = row.exists() ? StrictMath.pow(2, row.get(heat) - now) : 0;
-                    row.set(country, play, playedIn);
-                    row.set(heat, now + StrictMath.log(score + 1) / StrictMath.log(2));
-                });
+                .keyBy(key);
+        byKey.combine((_, _) -> {}).fold("place", trends, (play, row, _) -> row.set(country, play, playedIn));
+        Span hour = Span.sliding(Duration.ofHours(1), Duration.ofMinutes(1));
+        trends.rankBy(byKey.window("hour", trends, hour).count("plays_1h"));
     }
 
     private static void minutes(JobBuilder job, Plays plays) {

@@ -52,12 +52,15 @@ class RecipesTest {
     }
 
     @Test
-    void recentPlaysOutweighOlderOnesInTheirOwnCountry() {
+    void onlyTheLastHoursPlaysCountInTheirOwnCountry() {
         for (int play = 0; play < 6; play++) play("ann", "old", "de", 0);
         job.runEpoch().advance(Duration.ofHours(2));
         for (String country : List.of("de", "de", "fr")) play("ann", "new", country, 0);
         job.runEpoch();
-        assertThat(heat("de/old")).isStrictlyBetween(heat("fr/new"), heat("de/new"));
+        assertThat(List.of("de/old", "fr/new", "de/new"))
+                .map(key -> job.row("trends", key).getLong("plays_1h"))
+                .containsExactly(0L, 1L, 2L);
+        assertThat(job.row("trends", "fr/new").getString("country")).isEqualTo("fr");
     }
 
     @Test
@@ -104,14 +107,14 @@ class RecipesTest {
         play("ann", "v1", "de", 0).runEpoch();
         job.update(Update.of("videos", "v1").delete());
         job.send("import:viewers", Map.of("key", "ann", "history", List.of("v1", "v0")));
-        job.advance(Duration.ofDays(2)).runEpoch();
+        job.advance(Duration.ofHours(1)).runEpoch().advance(Duration.ofDays(2)).runEpoch();
         assertThat(job.rows("trends")).isEmpty();
 
         play("ann", "v1", "de", 0).runEpoch();
         assertThat(job.row("viewers", "ann").getList("history")).containsExactly("v1", "v0");
         assertThat(job.row("videos", "v1").getLong("viewers")).isOne();
         assertThat(job.row("minutes", "v1/0").getLong("plays")).isOne();
-        assertThat(job.row("trends", "de/v1").getDouble("heat")).isEqualTo(job.timeMillis() / 3_600_000.0);
+        assertThat(job.row("trends", "de/v1").getLong("plays_1h")).isOne();
     }
 
     @Test
@@ -165,10 +168,6 @@ class RecipesTest {
 
     private JobTester upload(String viewer, String video) {
         return job.send("uploads", Map.of("viewer", viewer, "video", video));
-    }
-
-    private double heat(String key) {
-        return job.row("trends", key).getDouble("heat");
     }
 
     private List<String> blocked() {

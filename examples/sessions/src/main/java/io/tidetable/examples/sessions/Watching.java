@@ -3,6 +3,7 @@ package io.tidetable.examples.sessions;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Span;
 import io.tidetable.api.Table;
 import java.time.Duration;
 
@@ -12,7 +13,15 @@ public final class Watching implements Job {
     public void define(JobBuilder job) {
         Plays plays = Plays.of(job, Duration.ofSeconds(job.intParameter("lateness_seconds", 30)));
         Sessions.define(job, plays, Duration.ofSeconds(job.intParameter("silence_seconds", 1800)));
-        RecentViews.define(job, plays);
+        plays.source()
+                .keyBy(plays.video())
+                .inEventTime(plays.clock(), plays.at())
+                .window(
+                        "count",
+                        job.table("recent_views"),
+                        Span.sliding(Duration.ofMinutes(5), Duration.ofSeconds(10))
+                                .complete())
+                .count("views");
 
         // A timer on batch time. A moderator's update sets both fields, and the mute lifts with no event at all.
         Table mutes = job.table("mutes");

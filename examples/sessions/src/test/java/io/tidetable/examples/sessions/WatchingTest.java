@@ -55,8 +55,13 @@ class WatchingTest {
             new Play("bob", "cats", MORNING).send(job.runFor(QUIET));
 
             assertThat(job.runEpoch().deadLetters())
-                    .hasSize(2)
+                    .hasSize(1)
                     .allSatisfy(letter -> assertThat(letter.getString("cause")).startsWith("the record is late"));
+
+            new Play("eve", "cats", MORNING + 8 * MINUTE).send(job);
+            assertThat(column(job.runEpoch(), "recent_views", "views"))
+                    .as("a window takes late plays")
+                    .isEqualTo(Map.of("cats", 1L));
         }
     }
 
@@ -70,12 +75,9 @@ class WatchingTest {
             for (long minute : List.of(20L, 58L)) {
                 long at = MORNING + minute * MINUTE;
                 job.send("retry:held:watch", Map.of("viewer", "ann", "video", "cats", "at", at));
-                for (String video : List.of("cats", "dogs"))
-                    job.send("retry:held:count", Map.of("video", video, "step_end", at, "views", 1));
             }
             job.runFor(QUIET);
 
-            assertThat(column(job, "recent_views", "views")).isEqualTo(Map.of("cats", 31L, "dogs", 1L));
             assertThat(column(job, "sessions", "plays")).containsEntry("ann", 362L);
             assertThat(column(job, "sessions", "closes_at")).containsEntry("ann", closesAt);
             assertThat(job.output("ended_sessions")).isEmpty();
@@ -107,7 +109,9 @@ class WatchingTest {
                 assertThat(column(job, "past_sessions", "plays"))
                         .hasSizeGreaterThan(100)
                         .isEqualTo(closedSessions(day, now, 2 * MINUTE));
-                assertThat(column(job, "recent_views", "views")).isNotEmpty().isEqualTo(recentViews(day, now));
+                Map<String, Long> views = column(job, "recent_views", "views");
+                views.values().removeIf(count -> count == 0);
+                assertThat(views).isNotEmpty().isEqualTo(recentViews(day, now));
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.tidetable.examples.trending;
 
-import io.tidetable.api.DoubleField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
@@ -8,19 +7,19 @@ import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.MutableTuple;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
+import io.tidetable.api.Span;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
+import io.tidetable.api.Window;
 import java.time.Duration;
 
 /**
- * Scores videos by their recent plays, estimates how many different viewers each has had, and rolls plays up by
+ * Ranks videos by their plays in the last hour, counts how many different viewers those had, and rolls plays up by
  * creator. A video that nobody plays for a day drops out.
  */
 public final class Trending implements Job {
     @Override
     public void define(JobBuilder job) {
-        double halfLifeMillis = job.intParameter("half_life_minutes", 60) * 60_000.0;
-
         Source uploads = job.source("uploads");
         StringField uploaded = uploads.key("video");
         StringField uploader = uploads.string("creator");
@@ -35,17 +34,10 @@ public final class Trending implements Job {
         StringField played = plays.key("video");
         StringField viewer = plays.key("viewer");
         Table trends = job.table("trends").expireAfter(Duration.ofDays(1));
-        DoubleField score = trends.real("score");
-        IntegerField scoredAt = trends.integer("scored_at");
-        IntegerField viewers = trends.integer("viewers");
-        Sketch audience = new Sketch(trends, "audience");
-        plays.keyBy(played).fold("score", trends, (play, row, context) -> {
-            double halfLives = (context.timeMillis() - row.get(scoredAt)) / halfLifeMillis;
-            // StrictMath, since Math may round differently once it is compiled, or on the machine that replays.
-            row.set(score, row.get(score) * StrictMath.pow(0.5, halfLives) + 1);
-            row.set(scoredAt, context.timeMillis());
-            if (audience.add(row, play.hash(viewer))) row.set(viewers, audience.estimate(row));
-        });
+        Window hour =
+                plays.keyBy(played).window("hour", trends, Span.sliding(Duration.ofHours(1), Duration.ofMinutes(1)));
+        trends.rankBy(hour.count("plays"));
+        hour.distinct("viewers", viewer);
 
         Schema counts = job.schema("counts");
         StringField counted = counts.string("key");

@@ -1,7 +1,6 @@
 package io.tidetable.examples.trending;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.tidetable.testkit.JobTester;
 import java.time.Duration;
@@ -11,13 +10,17 @@ import org.junit.jupiter.api.Test;
 
 class TrendingTest {
     @Test
-    void scoresHalveAndQuietVideosExpire() {
-        try (JobTester job = new JobTester(new Trending(), Map.of("half_life_minutes", "10"))) {
+    void playsCountForAnHourAndQuietVideosExpire() {
+        try (JobTester job = new JobTester(new Trending())) {
             for (int i = 0; i < 8; i++) play(job, "cats", "ann");
             job.runEpoch().advance(Duration.ofMinutes(20));
             play(job, "cats", "bob").runEpoch();
-            assertThat(job.row("trends", "cats").getDouble("score")).isCloseTo(3, within(0.01));
+            assertThat(job.row("trends", "cats").getLong("plays")).isEqualTo(9);
             assertThat(job.row("trends", "cats").getLong("viewers")).isEqualTo(2);
+
+            job.advance(Duration.ofMinutes(40)).runEpoch();
+            assertThat(job.row("trends", "cats").getLong("plays")).isOne();
+            job.advance(Duration.ofMinutes(20)).runEpoch();
             assertThat(job.advance(Duration.ofDays(1)).runEpoch().rows("trends"))
                     .isEmpty();
         }
@@ -27,7 +30,7 @@ class TrendingTest {
     void estimatesALargeAudience() {
         try (JobTester job = new JobTester(new Trending())) {
             for (int i = 0; i < 10_000; i++) play(job, "cats", "viewer-" + i % 5000);
-            assertThat(job.runEpoch().row("trends", "cats").getLong("viewers")).isBetween(4000L, 6000L);
+            assertThat(job.runEpoch().row("trends", "cats").getLong("viewers")).isBetween(4800L, 5200L);
         }
     }
 
