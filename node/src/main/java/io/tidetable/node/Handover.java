@@ -32,7 +32,7 @@ final class Handover {
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
-    /** Returns when no partition needs the node's copy and it does not lead, when the cluster cannot take its partitions, or at the deadline. */
+    /** Returns when no partition needs the node to be up and it does not lead, when the cluster cannot take its partitions, or at the deadline. */
     void run() throws InterruptedException {
         LOG.info("handing partitions over");
         Reply reply = ask(new AdminRequest.HandOver(0, id));

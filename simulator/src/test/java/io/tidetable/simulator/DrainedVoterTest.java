@@ -62,7 +62,7 @@ class DrainedVoterTest extends Script {
     void aVoterThatHasHandedOverHoldsNoCopiesButIsNotDrained() {
         assertThat(shown().holdsCopies()).isTrue();
         answer(voter, new AdminRequest.HandOver(0, voter.name));
-        within(60, () -> !state.needsCopyOn(voter.name));
+        within(60, () -> !state.placed(voter.name) && state.layout().settled());
         world.timeline.runFor(100 * MILLI);
 
         assertThat(shown().holdsCopies()).isFalse();

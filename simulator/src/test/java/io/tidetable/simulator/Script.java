@@ -270,6 +270,10 @@ abstract class Script {
         return setup(nodes, partitions, 2, true, 1 << 20, true, 30, 1, Patience.USUAL);
     }
 
+    static Setup withoutCheckpoints(int nodes, int partitions) {
+        return setup(nodes, partitions, 2, true, 1 << 20, true, 3600, 1, Patience.USUAL);
+    }
+
     /** Checkpoints wait for ten minutes, and a file takes many pieces. */
     static Setup withLargeFiles(int nodes, int partitions) {
         Setup small = setup(nodes, partitions, 2, false, 1 << 26, false, 600, 1, Patience.USUAL);

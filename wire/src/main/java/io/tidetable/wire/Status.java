@@ -64,7 +64,8 @@ public record Status(
 
     /**
      * @param state up, slow, draining, drained, down or retired. A drained node holds no needed copy, and is no voter.
-     * @param holdsCopies whether some partition counts on this node's disk for one of its three copies
+     * @param holdsCopies whether some partition counts on this node's disk for one of its three copies. For a node that is
+     *     stopping, it says whether the stop must still wait.
      * @param release empty while the node is not a member
      */
     public record NodeStatus(

@@ -321,11 +321,33 @@ public final class ClusterState implements ControlLog.Machine {
         return partitions.temporaryReplicas.partitions();
     }
 
-    /** R14: whether some of the partition's history is on fewer than three disks that count, so that it needs a new base. */
+    /**
+     * R14: whether some of the partition's history is on fewer than three disks that count, so that it needs a new base. The disk of
+     * a node that restarts as planned counts while two others that are up have the whole history.
+     */
     public boolean needsRepair(int partition) {
         Placement placement = placement(partition);
         if (placement.fullyCopied()) return false;
-        return placement.inSync().size() + temporaryReplicas(partition).size() < ReplicaSet.SIZE;
+        int copies = placement.inSync().size();
+        for (TemporaryReplica claim : claims(partition)) {
+            Peer absentee = claim.absentee();
+            boolean counts = nodes.restarts(absentee)
+                    ? placement.inSync().size() == ReplicaSet.SIZE - 1
+                    : nodes.keepsHistory(absentee) && !nodes.drains(absentee.name());
+            if (counts) copies++;
+        }
+        return copies < ReplicaSet.SIZE;
+    }
+
+    /** Whether a member that is stopping must wait: it has a place in a replica set, or its disk is needed for a repair. */
+    public boolean holdsUpStop(Peer member) {
+        for (int partition = 0; partition < partitions(); partition++) {
+            Placement placement = placement(partition);
+            if (placement.assigned().peers().contains(member)
+                    || placement.active().peers().contains(member)
+                    || (needsRepair(partition) && partitions.moves.countOn(member.name(), partition))) return true;
+        }
+        return false;
     }
 
     public Purges purges() {

@@ -67,6 +67,11 @@ final class Moves {
         return byPartition.values().stream().anyMatch(move -> move.formerHolders.contains(node));
     }
 
+    boolean countOn(String node, int partition) {
+        Move move = byPartition.get(partition);
+        return move != null && move.formerHolders.contains(node);
+    }
+
     List<Move> all() {
         return byPartition.keySet().stream().sorted().map(byPartition::get).toList();
     }

@@ -39,6 +39,9 @@ public final class Nodes {
     /** The removed incarnations whose nodes are expected back with their disks. */
     final Set<Peer> awaited = new LinkedHashSet<>();
 
+    /** The incarnations that are stopping or have stopped as planned, for as long as repairs wait for their nodes. */
+    final Set<Peer> restarting = new LinkedHashSet<>();
+
     /** Whether the member is to be given partitions. */
     public boolean fit(Member member) {
         return !member.draining() && !fenced.contains(member.name());
@@ -120,6 +123,21 @@ public final class Nodes {
         return awaited;
     }
 
+    /** Whether that incarnation is stopping or has stopped as planned, so that its disk spares its partitions a repair. */
+    public boolean restarts(Peer peer) {
+        return restarting.contains(peer) && (isMember(peer) || awaited.contains(peer));
+    }
+
+    /** The incarnations of which {@link #restarts} holds. */
+    public List<Peer> restarting() {
+        return restarting.stream().filter(this::restarts).toList();
+    }
+
+    /** Whether some node is stopping or has stopped as planned, and has not come back yet. */
+    public boolean awaitsRestart() {
+        return restarting().stream().anyMatch(peer -> isMember(peer) || !members.containsKey(peer.name()));
+    }
+
     /** The nodes that share the fetching of outside input, sorted. */
     public List<String> fetchers() {
         return members.values().stream()
@@ -157,6 +175,7 @@ public final class Nodes {
         fenced.addAll(other.fenced);
         fencedWithHistory.addAll(other.fencedWithHistory);
         awaited.addAll(other.awaited);
+        restarting.addAll(other.restarting);
     }
 
     void restore(StateImage image) {
@@ -171,7 +190,13 @@ public final class Nodes {
         replace(fenced, image.fenced());
         replace(fencedWithHistory, image.fencedWithHistory());
         replace(awaited, image.awaited());
+        replace(restarting, image.restarting());
         silent.clear();
+    }
+
+    boolean drains(String node) {
+        Member member = members.get(node);
+        return member != null && member.draining();
     }
 
     boolean isMember(Peer peer) {
@@ -181,6 +206,7 @@ public final class Nodes {
     void admit(Member member) {
         add(member);
         absent.remove(member.name());
+        restarting.removeIf(peer -> !restarts(peer));
         if (decommissioned.contains(member.name())) drain(member.name(), true);
     }
 
@@ -197,13 +223,23 @@ public final class Nodes {
         members.computeIfPresent(node, (_, m) -> new Member(m.peer(), m.weight(), m.domain(), draining, m.build()));
     }
 
+    void restart(Peer peer, boolean expected) {
+        if (!expected) restarting.remove(peer);
+        else if (isMember(peer)) {
+            drain(peer.name(), true);
+            if (!decommissioned.contains(peer.name())) restarting.add(peer);
+        }
+    }
+
     void decommission(String node, boolean draining) {
+        restarting.removeIf(peer -> peer.name().equals(node));
         include(decommissioned, node, draining);
         drain(node, draining);
     }
 
     void fence(String node, boolean aside) {
         include(fenced, node, aside);
+        if (aside) restarting.removeIf(peer -> peer.name().equals(node));
         fencedWithHistory.remove(node);
     }
 

@@ -55,6 +55,7 @@ final class Transitions {
                 state.nodes.remove(remove.peer());
                 state.layout = null;
             }
+            case Decision.Restart restart -> state.nodes.restart(restart.peer(), restart.expected());
             case Decision.Drain drain -> state.nodes.drain(drain.node(), drain.draining());
             case Decision.Decommission decommission ->
                 state.nodes.decommission(decommission.node(), decommission.draining());

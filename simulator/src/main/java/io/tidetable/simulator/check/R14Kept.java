@@ -31,6 +31,7 @@ public final class R14Kept implements Invariant {
             if (temporaryReplicas.isEmpty()
                     || !state.settled(partition)
                     || state.needsRepair(partition)
+                    || state.claims(partition).size() > temporaryReplicas.size()
                     || !allDisksShow()) continue;
             world.trace.count("looks at the copies of a node that is fenced", 1);
             require(

@@ -11,7 +11,7 @@ import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.upgrade.Build;
 import java.util.List;
 
-/** An operator who upgrades nodes, takes them back and finalizes, in any order and without waiting for anything. */
+/** An operator who restarts nodes, upgrades them, takes them back and finalizes, in any order and without waiting for anything. */
 public final class Upgrades {
     public static final Build NEXT = new Build("next", Format.CURRENT.number(), Format.NEXT.number());
 
@@ -39,7 +39,21 @@ public final class Upgrades {
                     operator.finalizeUpgrade();
                     return install(victim, victim.build.equals(NEXT) ? Build.THIS : NEXT);
                 }),
+                new Fault("planned restart", this::restart),
                 new Fault("rolling upgrade", this::roll));
+    }
+
+    /** As at SIGTERM, with a short handover-limit. It stays away until the fault ends. */
+    private Runnable restart(Server victim, long nanos) {
+        boolean[] over = {false};
+        operator.handOver(victim);
+        world.timeline.after(nanos * 2 / 3, () -> {
+            if (!over[0]) victim.kill();
+        });
+        return () -> {
+            over[0] = true;
+            install(victim, victim.build).run();
+        };
     }
 
     /** All nodes get the next release within the fault's time. One may go back just as the upgrade is finalized. */

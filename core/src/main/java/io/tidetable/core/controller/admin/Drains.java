@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.admin;
 
+import java.util.function.Function;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
@@ -26,24 +27,25 @@ final class Drains {
 
     void drain(AdminCall call, AdminRequest.Drain drain) {
         if (drain.draining())
-            release(call, drain.node(), ControlLog.VOTERS, new Decision.Decommission(drain.node(), true));
+            release(call, drain.node(), ControlLog.VOTERS, _ -> new Decision.Decommission(drain.node(), true));
         else if (state.nodes().knows(drain.node())) call.propose(new Decision.Decommission(drain.node(), false));
         else call.refuse("there is no node named '" + drain.node() + "'");
     }
 
-    /** A node that restarts keeps its vote, so only its copies need other nodes. */
+    /** A node that restarts keeps its vote, so only its places need other nodes. */
     void handOver(AdminCall call, AdminRequest.HandOver handOver) {
-        release(call, handOver.node(), ReplicaSet.SIZE, new Decision.Drain(handOver.node(), true));
+        release(call, handOver.node(), ReplicaSet.SIZE, member -> new Decision.Restart(member.peer(), true));
     }
 
-    private void release(AdminCall call, String node, int leastOthers, Decision decision) {
+    private void release(AdminCall call, String node, int leastOthers, Function<Member, Decision> decision) {
+        Member member = state.member(node);
         long others = state.nodes().stayingWithout(node);
-        if (state.member(node) == null) call.refuse("no node named '" + node + "' is up");
+        if (member == null) call.refuse("no node named '" + node + "' is up");
         else if (others < leastOthers)
             call.refuse(
                     "without '%s', only %d nodes would be up and not draining, and the cluster needs %d: add a node first"
                             .formatted(node, others, leastOthers));
-        else call.propose(decision);
+        else call.propose(decision.apply(member));
     }
 
     /** A drain that would leave too few nodes is refused, but a retirement is not, and other nodes may fail meanwhile. */

@@ -213,7 +213,8 @@ public final class StatusReporter {
             int[] held = counts.places().getOrDefault(name, new int[ReplicaSet.SIZE]);
             int owned = held[0];
             int inherited = held[1] + held[2];
-            boolean holdsCopies = owned + inherited > 0 || state.needsCopyOn(name);
+            boolean holdsCopies = owned + inherited > 0
+ || (state.nodes().stopping(name) ? state.holdsUpStop(member.peer()) : state.needsCopyOn(name));
             String condition = member.draining()
                     ? (holdsCopies || voters.contains(name) ? "draining" : "drained")
                     : state.nodes().fenced().contains(name) ? "slow" : "up";

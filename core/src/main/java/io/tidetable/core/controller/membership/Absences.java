@@ -1,5 +1,8 @@
 package io.tidetable.core.controller.membership;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
@@ -10,13 +13,20 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Keeps the places of a node whose process has ended, since most such nodes are back within seconds, with their disks. Repair does not
- * wait for the node. The node gets back those places that it has caught up on before they are repaired.
+ * Keeps the places of a node whose process has ended, since most such nodes are back within seconds, with their disks. After a
+ * planned stop, repair waits a minute for the node. After a crash it does not wait, and the node gets back those places that it has
+ * caught up on before they are repaired.
  */
 final class Absences {
+    /** Repair waits this many stall limits from the start of a node's handover. */
+    private static final int RESTART_STALLS = 20;
+
+    private final LeaderContext context;
     private final ClusterState state;
+    private final Map<Peer, Long> stoppedNanos = new HashMap<>();
 
     Absences(LeaderContext context) {
+        this.context = context;
         state = context.state();
     }
 
@@ -36,7 +46,14 @@ final class Absences {
 
     /** The waits that are over. */
     List<Decision> review() {
-        return ending(this::isOver);
+        List<Decision> decisions = new ArrayList<>(ending(this::isOver));
+        List<Peer> restarting = state.nodes().restarting();
+        stoppedNanos.keySet().retainAll(restarting);
+        long patienceNanos = RESTART_STALLS * context.tuning().stallAfter().toNanos();
+        for (Peer peer : restarting)
+            if (context.now() - stoppedNanos.computeIfAbsent(peer, _ -> context.now()) > patienceNanos)
+                decisions.add(new Decision.Restart(peer, false));
+        return decisions;
     }
 
     private List<Decision> ending(Predicate<Peer> which) {

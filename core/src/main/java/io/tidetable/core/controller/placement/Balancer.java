@@ -94,7 +94,8 @@ public final class Balancer {
         if (fit.size() >= ReplicaSet.SIZE) {
             if (room) returns.plan(moves);
             Set<Integer> underWay = Set.copyOf(moves.keySet());
-            boolean forLoad = context.tuning().balance();
+            // What was levelled without a node that is restarting would be moved again at its return.
+            boolean forLoad = context.tuning().balance() && !state.nodes().awaitsRestart();
             // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
             if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);

@@ -23,16 +23,18 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
         return Math.max(4, state.partitions() / 16);
     }
 
-    /**
-     * A node that is stopping cannot wait for repairs, and keeps its copies until it stops. Its places go a few at a time,
-     * since all at once would hold up an epoch.
-     */
+    /** A third of a node's share of the partitions, times the places that move for each. All at once would hold up an epoch. */
+    static int mostFromStopping(ClusterState state, int places) {
+        return Math.max(MIN_FROM_STOPPING, places * state.partitions() / state.members().size() / 3);
+    }
+
+    /** Temporary replicas take the places of a node that is stopping, so nothing is copied. */
     private void leaveStoppingNodes(Map<Integer, Decision> moves) {
         List<String> stopping = state.members().stream()
                 .map(Member::name)
                 .filter(state.nodes()::stopping)
                 .toList();
-        int budget = stopping.isEmpty() ? 0 : Math.max(MIN_FROM_STOPPING, mostAtOnce(state));
+        int budget = stopping.isEmpty() ? 0 : mostFromStopping(state, ReplicaSet.SIZE);
         for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
             Placement placement = state.placement(partition);
             List<String> replicaSet = new ArrayList<>(placement.assigned().names());

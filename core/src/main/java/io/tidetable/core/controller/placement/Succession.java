@@ -46,7 +46,8 @@ final class Succession {
     }
 
     private boolean returns(TemporaryReplica temporaryReplica) {
-        return !state.nodes().fenced().contains(temporaryReplica.absentee().name());
+        String absentee = temporaryReplica.absentee().name();
+        return !state.nodes().fenced().contains(absentee) && !state.nodes().stopping(absentee);
     }
 
     List<String> replicaSet(int partition) {

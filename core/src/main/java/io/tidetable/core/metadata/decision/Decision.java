@@ -44,7 +44,15 @@ public sealed interface Decision {
     @Tag(0x7a17)
     record Await(Peer peer, boolean awaited) implements Decision {}
 
-    /** Drains the node's present incarnation, which is about to stop. */
+    /**
+     * Drains an incarnation that is about to stop and come back with its disk. Temporary replicas take its places, and its old
+     * history is not copied. Or it ends that patience, and repairs begin.
+     */
+    @Tag(0x5e03)
+    @Since(Format.V8)
+    record Restart(Peer peer, boolean expected) implements Decision {}
+
+    /** What releases up to 0.8.0 decided in place of a {@link Restart}. */
     @Tag(0x89d8)
     record Drain(String node, boolean draining) implements Decision {}
 
