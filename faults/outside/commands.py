@@ -41,6 +41,10 @@ class Commands:
         self.record.add("command", **call)
         return call
 
+    def lines(self, *words: str) -> list[str]:
+        """For a command that prints many records. It is not recorded."""
+        return subprocess.run([self.tidetable, *words, *self._flags], capture_output=True, text=True, timeout=COMMAND_LIMIT).stdout.splitlines()
+
     def kill(self):
         for process in list(self._running):
             process.kill()

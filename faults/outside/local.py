@@ -36,6 +36,10 @@ class Node:
         with open(self.log, "a") as log:
             self.process = subprocess.Popen([*self._command, f"--id={self.name}"], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
+    def install(self, tidetable: os.PathLike[str]) -> None:
+        """From its next start on, the node runs that build."""
+        self._command[0] = tidetable
+
     def replace(self):
         """Makes this a new machine at the same address, with a new id and no data."""
         shutil.rmtree(self.data)
