@@ -55,7 +55,7 @@ record StateImage(
         @Since(Format.V6) List<Peer> awaited,
         @Since(Format.V7) List<byte[]> stagedJar,
         @Since(Format.V8) int activeFormat,
- @Since(Format.V8) List<Peer> restarting) {
+        @Since(Format.V8) List<Peer> restarting) {
     /** The last of the formats in which the image counted its own growth. It now grows as any stored record does. */
     static final int FORMAT = 8;
 
@@ -103,7 +103,7 @@ record StateImage(
                 List.copyOf(state.nodes.awaited),
                 state.stagedJar,
                 state.format.number(),
- List.copyOf(state.nodes.restarting));
+                List.copyOf(state.nodes.restarting));
     }
 
     void restore(ClusterState state) {

@@ -33,7 +33,10 @@ final class TemporaryReplicas {
 
     /** Pairs each in-sync member that is fenced, restarting or awaited with a newcomer. A pair ends when its temporary replica leaves or its absentee returns. */
     void assign(int partition, Placement old, List<Peer> replicaSet, Nodes nodes) {
-        if (byPartition.isEmpty() && nodes.fencedWithHistory.isEmpty() && nodes.awaited.isEmpty() && nodes.restarting.isEmpty()) return;
+        if (byPartition.isEmpty()
+                && nodes.fencedWithHistory.isEmpty()
+                && nodes.awaited.isEmpty()
+                && nodes.restarting.isEmpty()) return;
         List<TemporaryReplica> before = claims(partition, nodes);
         List<TemporaryReplica> after = new ArrayList<>(before);
         after.removeIf(pair -> !replicaSet.contains(pair.temporaryReplica()));
@@ -44,7 +47,8 @@ final class TemporaryReplicas {
         for (int place = 0; place < old.assigned().peers().size(); place++) {
             Peer peer = old.assigned().peers().get(place);
             boolean expectedBack = nodes.awaited.contains(peer)
-                    || ((nodes.fencedWithHistory.contains(peer.name()) || nodes.restarts(peer)) && nodes.keepsHistory(peer));
+                    || ((nodes.fencedWithHistory.contains(peer.name()) || nodes.restarts(peer))
+                            && nodes.keepsHistory(peer));
             if (expectedBack && !replicaSet.contains(peer) && old.inSync().contains(peer.name()) && newcomer.hasNext())
                 after.add(new TemporaryReplica(partition, peer, newcomer.next(), placeAmong(before, place)));
         }

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller.admin;
 
-import java.util.function.Function;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
@@ -10,6 +9,7 @@ import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Decides operators' requests to take work off a node: for good by a drain, or for a restart by a hand-over. */
 final class Drains {

@@ -214,7 +214,7 @@ public final class StatusReporter {
             int owned = held[0];
             int inherited = held[1] + held[2];
             boolean holdsCopies = owned + inherited > 0
- || (state.nodes().stopping(name) ? state.holdsUpStop(member.peer()) : state.needsCopyOn(name));
+                    || (state.nodes().stopping(name) ? state.holdsUpStop(member.peer()) : state.needsCopyOn(name));
             String condition = member.draining()
                     ? (holdsCopies || voters.contains(name) ? "draining" : "drained")
                     : state.nodes().fenced().contains(name) ? "slow" : "up";

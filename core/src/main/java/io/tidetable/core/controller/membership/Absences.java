@@ -1,14 +1,14 @@
 package io.tidetable.core.controller.membership;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 

@@ -25,7 +25,8 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
 
     /** A third of a node's share of the partitions, times the places that move for each. All at once would hold up an epoch. */
     static int mostFromStopping(ClusterState state, int places) {
-        return Math.max(MIN_FROM_STOPPING, places * state.partitions() / state.members().size() / 3);
+        return Math.max(
+                MIN_FROM_STOPPING, places * state.partitions() / state.members().size() / 3);
     }
 
     /** Temporary replicas take the places of a node that is stopping, so nothing is copied. */

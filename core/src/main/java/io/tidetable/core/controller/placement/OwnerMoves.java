@@ -90,7 +90,8 @@ final class OwnerMoves {
         int budget = Math.max(2, costs.length / 64) - underWay;
         // A node that is being stopped does not wait long, and nor should the input for one that is full.
         boolean swaps = standbys && loads.keySet().stream().anyMatch(state.nodes()::stopping);
-        int drainBudget = (swaps ? FollowerMoves.mostFromStopping(state, 2) : Math.max(16, costs.length / 32)) - underWay;
+        int drainBudget =
+                (swaps ? FollowerMoves.mostFromStopping(state, 2) : Math.max(16, costs.length / 32)) - underWay;
         for (int partition = 0; partition < costs.length; partition++) {
             Placement placement = state.placement(partition);
             if (busy.contains(partition) || placement.hasTransferTarget()) continue;
