@@ -119,3 +119,16 @@ tests:
       - {series: 'tidetable_lag_seconds{job="tidetable",job_name="abuse",instance="a"}', values: 9x20}
     promql_expr_test:
       - {expr: count by (job_name) (ALERTS), eval_time: 15m, exp_samples: [{labels: '{job_name="abuse"}', value: 1}]}
+
+  - name: a certificate that nears its end, and one that is refused
+    interval: 1m
+    input_series:
+      - {series: 'tidetable_node_certificate_remaining_seconds{job="tidetable",instance="a",of="node"}', values: 86400x20}
+      - {series: 'tidetable_node_certificate_remaining_seconds{job="tidetable",instance="a",of="authority"}', values: 9000000x20}
+      - {series: 'tidetable_node_certificate_refused{job="tidetable",instance="a"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidetableCertificateExpires"}', value: 1}
+          - {labels: '{alertname="TidetableCertificateRefused"}', value: 1}

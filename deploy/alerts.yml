@@ -97,6 +97,23 @@ groups:
           summary: "{{ $labels.instance }} found damage on its disk ({{ $labels.kind }})."
           description: Its log names the files. It repairs its data by itself, but not the accounts file. Check the disk.
 
+      - alert: TidetableCertificateExpires
+        # If your certificates live for less than a month, lower this to a third of their life.
+        expr: min by (job, instance, of) (tidetable_node_certificate_remaining_seconds) < 14 * 24 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.of }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          description: Renew it. Once it has expired, clients and nodes can make no new connections.
+
+      - alert: TidetableCertificateRefused
+        expr: max by (job, instance) (tidetable_node_certificate_refused) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the certificate files on its disk, and uses the earlier ones."
+          description: "`tidetable status` says why. Mend the files before the node restarts."
+
       - alert: TidetableDeadLetters
         expr: max by (job, job_name) (increase(tidetable_dead_letters_total[10m])) > 0
         labels: {severity: warning}

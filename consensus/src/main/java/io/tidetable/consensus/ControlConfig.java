@@ -1,5 +1,6 @@
 package io.tidetable.consensus;
 
+import javax.net.ssl.SSLContext;
 import io.tidetable.consensus.net.Sockets;
 import io.tidetable.consensus.voters.VoterSet;
 import io.tidetable.core.spi.storage.DamageLog;
@@ -33,17 +34,17 @@ public record ControlConfig(
         DamageLog damage,
         Consumer<Throwable> onFatal) {
     /**
-     * PEM files for mutual TLS. The key is PKCS #8.
+     * Mutual TLS.
      *
-     * @param job the number of the job whose control log this is, since all jobs of a cluster share the files
+     * @param job the number of the job whose control log this is, since all jobs of a cluster share the certificate
      */
-    public record Tls(Path authority, Path certificate, Path key, long job) {
-        public Tls(Path authority, Path certificate, Path key) {
-            this(authority, certificate, key, JobDirectory.MAIN_NUMBER);
+    public record Tls(SSLContext context, long job) {
+        public Tls(SSLContext context) {
+            this(context, JobDirectory.MAIN_NUMBER);
         }
 
         public Tls ofJob(long number) {
-            return new Tls(authority, certificate, key, number);
+            return new Tls(context, number);
         }
     }
 
@@ -55,11 +56,7 @@ public record ControlConfig(
             throw new IllegalArgumentException("a cluster needs five or more different seeds, not " + seeds);
     }
 
-    static Sockets sockets(Optional<Tls> material) throws IOException {
-        Tls tls = material.orElse(null);
-        return tls == null
-                ? Sockets.PLAIN
-                : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key())
-                        .ofJob(tls.job());
+    static Sockets sockets(Optional<Tls> tls) {
+        return tls.map(each -> Sockets.mutualTls(each.context()).ofJob(each.job())).orElse(Sockets.PLAIN);
     }
 }

@@ -1,5 +1,9 @@
 package io.tidetable.consensus;
 
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.JdkSslContext;
+import javax.net.ssl.SSLContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,8 +35,8 @@ final class ControlPortTest {
 
     @Test
     void withTlsOnlyTheAuthoritysNodesAreAnswered() throws Exception {
-        ControlConfig.Tls own = material("own");
-        ControlConfig.Tls other = material("other");
+        X509Bundle authority = authority("own");
+        var own = new ControlConfig.Tls(context(authority, authority));
         try (TestCluster cluster = new TestCluster(root, 5)) {
             cluster.useTls(Optional.of(own));
             cluster.start(0, 1, 2, 3, 4);
@@ -40,14 +44,18 @@ final class ControlPortTest {
             cluster.commit("over TLS");
 
             assertThatThrownBy(() -> cluster.report(0)).isInstanceOf(UncheckedIOException.class);
-            try (var member = new PooledDialer(Sockets.mutualTls(own.authority(), own.certificate(), own.key()));
+            try (var member = new PooledDialer(Sockets.mutualTls(own.context()));
                     var stranger =
-                            new PooledDialer(Sockets.mutualTls(own.authority(), other.certificate(), other.key()))) {
+                            new PooledDialer(Sockets.mutualTls(context(authority, authority("other"))))) {
                 assertThatThrownBy(() -> sendNothing(member, cluster)).hasMessageContaining("not a valid Call");
                 assertThatThrownBy(() -> sendNothing(stranger, cluster))
                         .isInstanceOf(IOException.class)
                         .hasMessageNotContaining("not a valid Call");
             }
+            X509Bundle other = authority("other");
+            assertThat(Sockets.mutualTls(own.context()).tryTrust(cluster.address(0))).isEmpty();
+            assertThat(Sockets.mutualTls(context(authority, other)).tryTrust(cluster.address(0))).contains(Sockets.Distrust.OF_THIS_NODE);
+            assertThat(Sockets.mutualTls(context(other, authority)).tryTrust(cluster.address(0))).contains(Sockets.Distrust.OF_THE_PEER);
         }
     }
 
@@ -110,15 +118,16 @@ final class ControlPortTest {
         dialer.call(cluster.address(0), Kind.VOTERS, new byte[0], Duration.ofSeconds(60));
     }
 
-    private ControlConfig.Tls material(String name) throws Exception {
-        X509Bundle authority = new CertificateBuilder()
-                .subject("CN=" + name)
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        X509Bundle node = new CertificateBuilder().subject("CN=node").buildIssuedBy(authority);
-        return new ControlConfig.Tls(
-                Files.writeString(root.resolve(name + "-ca.pem"), authority.getCertificatePEM()),
-                Files.writeString(root.resolve(name + ".pem"), node.getCertificatePEM()),
-                Files.writeString(root.resolve(name + ".key"), node.getPrivateKeyPEM()));
+    private static X509Bundle authority(String name) throws Exception {
+        return new CertificateBuilder().subject("CN=" + name).setIsCertificateAuthority(true).buildSelfSigned();
+    }
+
+    private static SSLContext context(X509Bundle trusted, X509Bundle signer) throws Exception {
+        X509Bundle node = new CertificateBuilder().subject("CN=node").buildIssuedBy(signer);
+        return ((JdkSslContext) SslContextBuilder.forServer(node.getKeyPair().getPrivate(), node.getCertificate())
+                        .trustManager(trusted.getCertificate())
+                        .sslProvider(SslProvider.JDK)
+                        .build())
+                .context();
     }
 }

@@ -72,18 +72,6 @@ final class Handover {
         Reply late = new Reply.Unknown(0, TIME_IS_UP);
         long leftNanos = deadlineNanos - System.nanoTime();
         if (leftNanos <= 0) return late;
-        CompletableFuture<Reply> answer = new CompletableFuture<>();
-        node.accept(request, new Caller() {
-            @Override
-            public void reply(Reply reply) {
-                answer.complete(reply);
-            }
-
-            @Override
-            public String account() {
-                return "node " + id;
-            }
-        });
-        return answer.completeOnTimeout(late, leftNanos, TimeUnit.NANOSECONDS).join();
+        return OwnCalls.ask(id, node, request, Duration.ofNanos(leftNanos)).orElse(late);
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param fullPorts the names of the ports that take no more connections
  */
-record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier<List<String>> fullPorts)
+record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier<List<String>> fullPorts, Supplier<List<Problem>> ofCertificates)
         implements Sources {
     @Override
     public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
@@ -71,7 +71,7 @@ record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier
                 .map(name -> "its " + name + " port has its limit of connections, and turns further clients away")
                 .map(Problem.Code.FULL_PORT::fault)
                 .toList();
-        return Stream.of(fetched.problems(), sinks.problems(), role.problems(), ofPorts)
+        return Stream.of(fetched.problems(), sinks.problems(), role.problems(), ofPorts, ofCertificates.get())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -1,5 +1,13 @@
 package io.tidetable.node;
 
+import io.tidetable.wire.Status;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Reply;
+import java.util.stream.Stream;
+import io.tidetable.wire.view.Problem;
+import io.tidetable.node.security.CertificateWatcher;
+import io.tidetable.node.security.Identity;
+import io.tidetable.node.security.LiveIdentity;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -86,8 +94,11 @@ public final class Server {
         if (!isForDev()) config.folder().refuseIfForDev();
         config.threads().workerPriority().applyToCompiler();
         SecretsFolder secrets = config.secrets().checked();
-        Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
-        if (tls.isPresent()) secrets.checkCertifies(config.advertised().host());
+        var identity = new LiveIdentity(Identity.read(secrets));
+        Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.of(identity)) : Optional.empty();
+        Optional<String> certified = tls.map(_ -> config.advertised().host());
+        if (certified.isPresent()) secrets.checkCertifies(identity.get(), certified.get());
+        var controlTls = new ControlConfig.Tls(identity.context(), parentage.jobId().number());
         ClusterSecret secret = secrets.clusterSecret();
         PeerTrust trust = new PeerTrust(peerSecret(secret), tls);
         var ofJobs = new NodeAccount(Account.JOBS, secret);
@@ -114,13 +125,14 @@ public final class Server {
                 FreeTime freeTime = new FreeTime(
                         gathering, config.threads().sharing(), config.threads().placed());
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
+                CertificateWatcher certificates = new CertificateWatcher(secrets, identity, certified, this::peers).start(registry);
                 Acceptor acceptor = Acceptor.open(
                         config.bound(config.advertised()),
                         trust,
                         config.threads().network());
-                ControlLog.Owned controlLog = startControlLog();
+                ControlLog.Owned controlLog = startControlLog(controlTls);
                 ProcessRole role = role(
-                        ownProcess(controlLog, memory, node -> ofJobs.clientOptions(node, tls)), acceptor, policy);
+                        ownProcess(controlLog, controlTls, memory, node -> ofJobs.clientOptions(node, tls)), acceptor, policy);
                 ErasureDriver erasures = new ErasureDriver(
                         eraser.clientOptions(parentage.nodeOf(config.advertised()), tls)
                                 .withJob(parentage.jobId().name()),
@@ -139,7 +151,7 @@ public final class Server {
                         config.protocol().memory().processBytes())) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources =
-                    new NodeSources(new PausableSources(List.of(kafka, feeds)), role, sinks, () -> fullPorts(role));
+                    new NodeSources(new PausableSources(List.of(kafka, feeds)), role, sinks, () -> fullPorts(role), certificates::problems);
             playing = Optional.of(role);
             var around = new Incarnation.Surroundings(
                     config,
@@ -191,11 +203,11 @@ public final class Server {
         return parentage.job().map(job -> ofCluster.ofJob(job.number())).orElse(ofCluster);
     }
 
-    private ControlLog.Owned startControlLog() throws IOException {
+    private ControlLog.Owned startControlLog(ControlConfig.Tls tls) throws IOException {
         return isForDev()
                 ? new SoleControlLog(
                         config.id(), config.folder().control(), Node.newMachine(), stopped::completeExceptionally)
-                : RatisControlLog.start(controlConfig(), Node::newMachine);
+                : RatisControlLog.start(controlConfig(tls), Node::newMachine);
     }
 
     private ProcessRole role(OwnProcess process, Acceptor acceptor, ClientPolicy policy) throws IOException {
@@ -218,21 +230,29 @@ public final class Server {
     }
 
     private OwnProcess ownProcess(
-            ControlLog controlLog, MemoryAccount memory, Function<Address, ClientOptions> clients) {
+            ControlLog controlLog, ControlConfig.Tls controlTls, MemoryAccount memory, Function<Address, ClientOptions> clients) {
         return new OwnProcess(
                 config.id(),
                 config.advertised(),
                 config.folder().root(),
                 controlLog,
-                controlTls(),
+                controlTls,
                 memory,
                 () -> current().flatMap(Incarnation::outline),
                 (request, caller) -> current().ifPresent(running -> running.handle(request, caller)),
                 clients);
     }
 
-    private ControlConfig.Tls controlTls() {
-        return config.secrets().controlTls().ofJob(parentage.jobId().number());
+    /** The other members' base addresses, or the seeds while this node does not know them. */
+    private List<String> peers() {
+        Stream<String> all = current()
+                .flatMap(running -> OwnCalls.ask(config.id(), running::handle, new Request.GetStatus(0), Duration.ofSeconds(5)))
+                .filter(Reply.StatusReport.class::isInstance)
+                .map(reply -> ((Reply.StatusReport) reply).status().nodes())
+                .filter(nodes -> !nodes.isEmpty())
+                .map(nodes -> nodes.stream().filter(node -> !node.release().isEmpty()).map(Status.NodeStatus::address))
+                .orElseGet(config.protocol().seeds()::stream);
+        return all.filter(address -> !address.equals(config.advertised().toString())).toList();
     }
 
     private byte[] metrics() {
@@ -262,14 +282,14 @@ public final class Server {
     }
 
     /** Whoever can write to the control log can deploy code, so it demands certificates on loopback too. */
-    private ControlConfig controlConfig() {
+    private ControlConfig controlConfig(ControlConfig.Tls tls) {
         return new ControlConfig(
                 config.id(),
                 config.folder().control(),
                 config.bindHost(),
                 config.advertised().toString(),
                 config.protocol().seeds(),
-                Optional.of(controlTls()),
+                Optional.of(tls),
                 new FirstJob(config.protocol().founding().job(), parentage.job().isEmpty())::objection,
                 damage,
                 stopped::completeExceptionally);

@@ -1,5 +1,9 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.node.security.Identity;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Grant;
 import io.tidetable.node.security.SecretsFolder;
@@ -49,7 +53,7 @@ public final class SecretsCommand {
 
     @Command(
             name = "certify",
-            description = "Makes the nodes a new certificate, as is needed for hosts that the old one lacks.")
+            description = "Makes the nodes a new certificate, to renew the old one or to cover more hosts.")
     void certify(
             @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
             @Option(names = "--hosts", split = ",", paramLabel = "HOST", required = true, description = HOSTS)
@@ -81,5 +85,37 @@ public final class SecretsCommand {
                 name,
                 rights.stream().map(Grant::parse).toList());
         command.commandLine().getOut().println(name + ":" + secret);
+    }
+
+    @Command(name = "check", description = "Checks a folder's certificate, key and accounts as a node would, and shows when the certificate expires.")
+    void check(
+            @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
+            @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Hosts that the certificate must cover.")
+                    @Nullable List<String> hosts)
+            throws IOException {
+        SecretsFolder secrets = new SecretsFolder(folder).checked();
+        Identity identity = Identity.read(secrets);
+        for (String host : Objects.requireNonNullElse(hosts, List.<String>of())) secrets.checkCertifies(identity, host);
+        var _ = secrets.clusterSecret();
+        var _ = Accounts.load(secrets.accounts(), false);
+        command.commandLine().getOut().printf("The files fit together. The certificate expires at %s, and its authority at %s.%n", identity.expiry(), identity.authorityExpiry());
+    }
+
+    @Command(name = "add-secret", description = "Gives an account a second secret, and prints the new credentials only this once. Both work until drop-secret.")
+    void addSecret(
+            @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
+            @Parameters(paramLabel = "NAME", description = "The account's name.") String name)
+            throws IOException {
+        String secret = AccountsFile.addSecret(new SecretsFolder(folder).checked().accounts(), name);
+        command.commandLine().getOut().println(name + ":" + secret);
+    }
+
+    @Command(name = "drop-secret", description = "Drops the older of an account's two secrets.")
+    void dropSecret(
+            @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
+            @Parameters(paramLabel = "NAME", description = "The account's name.") String name)
+            throws IOException {
+        new SecretsFolder(folder).checked().dropOlderSecret(name);
+        command.commandLine().getOut().printf("Dropped the older secret of '%s'.%n", name);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.consensus.net;
 
+import java.nio.ByteBuffer;
 import io.tidetable.wire.Release;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -28,6 +29,9 @@ final class Connection implements Closeable {
 
     /** Releases up to 0.6.0 started a frame with this, and named no protocol. */
     private static final short EARLIER_MAGIC = 0x5401;
+
+    /** In place of a frame: the caller only wants to know whether its certificate is accepted. It is echoed. */
+    static final byte[] TRIAL = {0x54, 0x03};
 
     private static final int MAX_BODY_BYTES = 256 << 20;
 
@@ -64,6 +68,11 @@ final class Connection implements Closeable {
 
     Frame read() throws IOException {
         short magic = in.readShort();
+        if (magic == ByteBuffer.wrap(TRIAL).getShort()) {
+            out.write(TRIAL);
+            out.flush();
+            throw new EOFException("a trial of certificates has ended");
+        }
         if (magic == EARLIER_MAGIC) throw new OtherReleaseException(1);
         if (magic != MAGIC) throw new ProtocolException("not a Tidetable node");
         int version = in.readUnsignedShort();

@@ -1,5 +1,8 @@
 package io.tidetable.consensus.net;
 
+import java.security.cert.CertificateException;
+import java.util.Objects;
+import java.util.Optional;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -18,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class Sockets {
     public static final Sockets PLAIN = new Sockets(null, JobDirectory.MAIN_NUMBER);
     private static final int PORT_OFFSET = 3;
+    private static final int TRIAL_MILLIS = 3_000;
+
+    public enum Distrust {
+        OF_THIS_NODE,
+        OF_THE_PEER
+    }
 
     private final @Nullable SSLContext tls;
 
@@ -33,12 +42,27 @@ public final class Sockets {
         return new Sockets(tls, number);
     }
 
-    public static Sockets mutualTls(Path authority, Path certificate, Path key) throws IOException {
-        JdkSslContext context = (JdkSslContext) SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                .trustManager(authority.toFile())
-                .sslProvider(SslProvider.JDK)
-                .build();
-        return new Sockets(context.context(), JobDirectory.MAIN_NUMBER);
+    public static Sockets mutualTls(SSLContext context) {
+        return new Sockets(context, JobDirectory.MAIN_NUMBER);
+    }
+
+    /** Makes a TLS connection to the node's control port, and ends it. It is empty if each trusts the other, or the node is out of reach. */
+    public Optional<Distrust> tryTrust(String baseAddress) {
+        InetSocketAddress port = controlPort(baseAddress);
+        boolean trustsPeer = false;
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(port.getHostString(), port.getPort()), TRIAL_MILLIS);
+            socket.setSoTimeout(TRIAL_MILLIS);
+            SSLSocket secure = secure(Objects.requireNonNull(tls), socket, true);
+            secure.startHandshake();
+            trustsPeer = true;
+            // In TLS 1.3, a caller hears only now whether its own certificate was accepted.
+            secure.getOutputStream().write(Connection.TRIAL);
+            return secure.getInputStream().read() == Connection.TRIAL[0] ? Optional.empty() : Optional.of(Distrust.OF_THIS_NODE);
+        } catch (IOException e) {
+            if (trustsPeer) return Optional.of(Distrust.OF_THIS_NODE);
+            return e.getCause() instanceof CertificateException ? Optional.of(Distrust.OF_THE_PEER) : Optional.empty();
+        }
     }
 
     /** The control port of the node with this base address, unresolved. */
@@ -65,11 +89,14 @@ public final class Sockets {
     }
 
     Connection wrap(Socket socket, boolean client) throws IOException {
-        if (tls == null) return new Connection(socket, socket, job);
+        return new Connection(socket, tls == null ? socket : secure(tls, socket, client), job);
+    }
+
+    private static SSLSocket secure(SSLContext tls, Socket socket, boolean client) throws IOException {
         SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, socket.getPort(), true);
         secure.setEnabledProtocols(new String[] {"TLSv1.3"});
         secure.setUseClientMode(client);
         secure.setNeedClientAuth(true);
-        return new Connection(socket, secure, job);
+        return secure;
     }
 }

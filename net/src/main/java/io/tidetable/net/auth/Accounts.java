@@ -1,5 +1,6 @@
 package io.tidetable.net.auth;
 
+import java.util.List;
 import io.netty.channel.Channel;
 import io.tidetable.wire.batch.StreamNotes;
 import java.io.IOException;
@@ -23,9 +24,9 @@ public final class Accounts {
     private static final Pattern SHARED_LISTS =
             Pattern.compile("(file-(first|firsts|path)|stdin-unfinished|import-first)-");
 
-    private static final byte[] NO_HASH = new byte[32];
+    private static final AccountsFile.Entry NOBODY = new AccountsFile.Entry(Account.ANONYMOUS, List.of("-".repeat(64)));
 
-    private record Watch(String account, Channel connection) {}
+    private record Watch(String account, String hash, Channel connection) {}
 
     private final boolean open;
     private final Map<String, AccountsFile.Entry> builtIn = new ConcurrentHashMap<>();
@@ -54,13 +55,13 @@ public final class Accounts {
 
     /** Adds an account that is in no file. */
     public synchronized Accounts with(Account account, String secret) {
-        builtIn.put(account.name(), new AccountsFile.Entry(account, AccountsFile.hash(secret)));
+        builtIn.put(account.name(), new AccountsFile.Entry(account, List.of(AccountsFile.hash(secret))));
         replace(entries);
         return this;
     }
 
     /**
-     * Takes the file as it is now, and ends the connections of each account that is gone or changed.
+     * Takes the file as it is now, and ends each connection whose account is gone, has other rights, or has lost the secret that it used.
      *
      * @return the names of the accounts that are new, gone or changed
      * @throws IOException naming the line, if the file is not an {@link AccountsFile}; nothing then changes
@@ -71,7 +72,7 @@ public final class Accounts {
 
     /**
      * Follows a file that cannot be trusted, as far as it takes access away. An account goes if the file does not name it
-     * or gives it another secret, and loses the rights that the file leaves out. An account whose only line is faulty stays.
+     * or gives it none of its secrets, and loses the rights and the secret that the file leaves out. An account whose only line is faulty stays.
      *
      * @return the names of the accounts that are gone or changed
      * @throws IOException if the file is missing or lacks its header; nothing then changes
@@ -83,9 +84,10 @@ public final class Accounts {
             AccountsFile.Entry listed = contents.entries().get(name);
             if (listed == null) {
                 if (contents.faults().containsKey(name)) kept.put(name, entry);
-            } else if (Arrays.equals(listed.hash(), entry.hash())) {
-
-                kept.put(name, new AccountsFile.Entry(entry.account().narrowedTo(listed.account()), entry.hash()));
+            } else {
+                List<String> hashes = entry.hashes().stream().filter(listed.hashes()::contains).toList();
+                if (!hashes.isEmpty())
+                    kept.put(name, new AccountsFile.Entry(entry.account().narrowedTo(listed.account()), hashes));
             }
         });
         return change(kept);
@@ -98,7 +100,9 @@ public final class Accounts {
                 .filter(name -> !Objects.equals(before.get(name), entries.get(name)))
                 .collect(Collectors.toCollection(TreeSet::new));
         for (Watch watch : watches) {
-            if (changed.contains(watch.account)) {
+            if (!changed.contains(watch.account)) continue;
+            AccountsFile.Entry now = entries.getOrDefault(watch.account, NOBODY);
+            if (!now.accepts(watch.hash) || !now.account().equals(before.getOrDefault(watch.account, NOBODY).account())) {
                 var _ = watch.connection.close();
             }
         }
@@ -109,7 +113,7 @@ public final class Accounts {
     public Optional<Account> authenticate(String name, String secret, Channel connection) {
         Optional<Account> account = authenticate(name, secret);
         if (account.isEmpty() || name.isEmpty()) return account;
-        Watch watch = new Watch(name, connection);
+        Watch watch = new Watch(name, AccountsFile.hash(secret), connection);
         if (watches.add(watch)) connection.closeFuture().addListener(_ -> watches.remove(watch));
         // A reload since the first look may have missed the watch.
         return authenticate(name, secret);
@@ -139,9 +143,8 @@ public final class Accounts {
     /** An empty name means no credentials. The time taken does not depend on how much of the secret is right. */
     public Optional<Account> authenticate(String name, String secret) {
         if (name.isEmpty()) return open ? Optional.of(Account.ANONYMOUS) : Optional.empty();
-        AccountsFile.Entry entry = entries.get(name);
-        boolean matches = MessageDigest.isEqual(AccountsFile.hash(secret), entry == null ? NO_HASH : entry.hash());
-        return matches && entry != null ? Optional.of(entry.account()) : Optional.empty();
+        AccountsFile.Entry entry = entries.getOrDefault(name, NOBODY);
+        return entry.accepts(AccountsFile.hash(secret)) ? Optional.of(entry.account()) : Optional.empty();
     }
 
     private void replace(Map<String, AccountsFile.Entry> listed) {

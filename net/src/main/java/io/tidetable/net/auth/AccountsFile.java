@@ -1,5 +1,7 @@
 package io.tidetable.net.auth;
 
+import java.util.Locale;
+import java.nio.file.StandardCopyOption;
 import io.tidetable.wire.TextFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +24,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The file of accounts: a header, then {@code NAME RIGHT,RIGHT SHA256} on each line.
+ * The file of accounts: a header, then {@code NAME RIGHT,RIGHT SHA256} on each line. While an account's secret is being replaced,
+ * its line ends in {@code OLDER,NEWER}.
  *
  * <p>Secrets are 256 random bits and never chosen by people, so a plain hash protects them, and is cheap enough to check
  * on every HTTP request.
@@ -30,18 +33,18 @@ import java.util.stream.Collectors;
 public final class AccountsFile {
     private static final String HEADER = "tidetable-accounts 1";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}");
+    private static final Pattern HASHES = Pattern.compile("\\p{XDigit}{64}(,\\p{XDigit}{64})?");
     private static final int SECRET_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    record Entry(Account account, byte[] hash) {
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Entry that && account.equals(that.account) && Arrays.equals(hash, that.hash);
-        }
-
-        @Override
-        public int hashCode() {
-            return account.hashCode();
+    /** @param hashes of one or two secrets, in lower-case hexadecimal, the older first */
+    record Entry(Account account, List<String> hashes) {
+        /** The time taken does not depend on how much of the hash is right. */
+        boolean accepts(String hash) {
+            boolean found = false;
+            for (String known : hashes)
+                found |= MessageDigest.isEqual(known.getBytes(StandardCharsets.US_ASCII), hash.getBytes(StandardCharsets.US_ASCII));
+            return found;
         }
     }
 
@@ -69,12 +72,61 @@ public final class AccountsFile {
             append(file, HEADER);
         }
         if (read(file).containsKey(name)) throw new IllegalArgumentException("account '" + name + "' exists already");
+        String secret = newSecret();
+        String labels = rights.stream().distinct().map(Grant::toString).collect(Collectors.joining(","));
+        append(file, name + " " + labels + " " + hash(secret));
+        return secret;
+    }
+
+    /**
+     * Gives the account a second secret. Both work until {@link #dropOlderSecret}.
+     *
+     * @return the new secret, which is stored nowhere
+     * @throws IllegalArgumentException if there is no such account, or it has two secrets
+     */
+    public static String addSecret(Path file, String name) throws IOException {
+        List<String> hashes = hashesOf(file, name);
+        if (hashes.size() > 1)
+            throw new IllegalArgumentException("account '" + name + "' has two secrets already: once no client uses the older, run 'secrets drop-secret'");
+        String secret = newSecret();
+        replaceHashes(file, name, hashes.getFirst() + "," + hash(secret));
+        return secret;
+    }
+
+    /** @throws IllegalArgumentException if there is no such account, or it has only one secret */
+    public static void dropOlderSecret(Path file, String name) throws IOException {
+        List<String> hashes = hashesOf(file, name);
+        if (hashes.size() < 2)
+            throw new IllegalArgumentException("account '" + name + "' has only one secret: run 'secrets add-secret' first");
+        replaceHashes(file, name, hashes.getLast());
+    }
+
+    /** Whether {@link #dropOlderSecret} would drop that one. */
+    public static boolean isOlderSecret(Path file, String name, String secret) throws IOException {
+        List<String> hashes = hashesOf(file, name);
+        return hashes.size() > 1 && hashes.getFirst().equals(hash(secret));
+    }
+
+    private static List<String> hashesOf(Path file, String name) throws IOException {
+        Entry entry = read(file).get(name);
+        if (entry == null) throw new IllegalArgumentException("there is no account '" + name + "'");
+        return entry.hashes();
+    }
+
+    /** Nodes may be reading the file, so they find the old text or the new. Latin-1 leaves the bytes of comments as they are. */
+    private static void replaceHashes(Path file, String name, String hashes) throws IOException {
+        Path real = file.toRealPath();
+        String text = Files.readString(real, StandardCharsets.ISO_8859_1)
+                .replaceFirst("(?m)^(\\h*" + Pattern.quote(name) + "\\h+\\S+\\h+)\\S+", "$1" + hashes);
+        Path draft = Files.copy(real, real.resolveSibling(".draft-accounts"), StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+        Files.writeString(draft, text, StandardCharsets.ISO_8859_1, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        Files.move(draft, real, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static String newSecret() {
         byte[] random = new byte[SECRET_BYTES];
         RANDOM.nextBytes(random);
-        String secret = HexFormat.of().formatHex(random);
-        String labels = rights.stream().distinct().map(Grant::toString).collect(Collectors.joining(","));
-        append(file, name + " " + labels + " " + HexFormat.of().formatHex(hash(secret)));
-        return secret;
+        return HexFormat.of().formatHex(random);
     }
 
     /** @throws IOException naming the first line that is wrong */
@@ -106,21 +158,21 @@ public final class AccountsFile {
         return new Contents(entries, faults);
     }
 
-    static byte[] hash(String secret) {
+    static String hash(String secret) {
         try {
-            return MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8));
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every Java runtime has SHA-256", e);
         }
     }
 
     private static Entry parse(String[] words) {
-        if (words.length != 3 || words[2].length() != 64)
-            throw new IllegalArgumentException("expected a name, rights and a SHA-256 hash");
+        if (words.length != 3 || !HASHES.matcher(words[2]).matches())
+            throw new IllegalArgumentException("expected a name, rights and a SHA-256 hash or two");
         checkName(words[0]);
         List<Grant> rights =
                 Arrays.stream(words[1].split(",", -1)).map(Grant::parse).toList();
-        return new Entry(Account.of(words[0], rights), HexFormat.of().parseHex(words[2]));
+        return new Entry(Account.of(words[0], rights), List.of(words[2].toLowerCase(Locale.ROOT).split(",", -1)));
     }
 
     private static void checkName(String name) {

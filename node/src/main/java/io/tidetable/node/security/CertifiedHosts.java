@@ -14,10 +14,8 @@ import java.util.List;
 
 /** The names and IP addresses in a certificate. The JDK matches them only within a handshake. */
 record CertifiedHosts(List<String> names) {
-    static CertifiedHosts read(Path pem) throws IOException {
-        try (InputStream in = Files.newInputStream(pem)) {
-            var certificate =
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    static CertifiedHosts of(X509Certificate certificate) throws IOException {
+        try {
             Collection<List<?>> typedNames = certificate.getSubjectAlternativeNames();
             return new CertifiedHosts(
                     typedNames == null
@@ -26,7 +24,7 @@ record CertifiedHosts(List<String> names) {
                                     .map(typed -> String.valueOf(typed.get(1)))
                                     .toList());
         } catch (CertificateException e) {
-            throw new IOException(pem + " is damaged: " + e.getMessage(), e);
+            throw new IOException("the certificate's names are damaged: " + e.getMessage(), e);
         }
     }
 

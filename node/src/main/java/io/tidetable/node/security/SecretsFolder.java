@@ -71,12 +71,25 @@ public record SecretsFolder(Path folder) {
 
     /** Replaces the nodes' certificate with one for these hosts. Nodes that still have the old one stay trusted. */
     public void certify(List<String> hosts) throws IOException, GeneralSecurityException {
+        if (!Presence.exists(signer().store()))
+            throw new IOException(signer().store() + " is missing: run this on the folder that 'secrets create' made, or ask your own authority for a certificate");
         Authority.Issued node = signer().issue(Stream.concat(hosts.stream(), LOOPBACK.stream())
                 .distinct()
                 .toList());
-        PrivateFiles.write(authority(), node.authority());
+        // The file may list further authorities, while the cluster changes from one to another.
+        if (!Presence.exists(authority())) PrivateFiles.write(authority(), node.authority());
         PrivateFiles.write(certificate(), node.certificate());
         PrivateFiles.write(key(), node.key());
+    }
+
+    /** @throws IOException if the operator's own credentials would stop working */
+    public void dropOlderSecret(String account) throws IOException {
+        if (Presence.exists(adminCredentials())) {
+            String own = TextFile.read(adminCredentials()).strip();
+            if (own.startsWith(account + ":") && AccountsFile.isOlderSecret(accounts(), account, own.substring(account.length() + 1)))
+                throw new IOException(adminCredentials() + " holds the secret that would be dropped: put the new credentials there first");
+        }
+        AccountsFile.dropOlderSecret(accounts(), account);
     }
 
     public boolean exists() throws IOException {
@@ -96,10 +109,10 @@ public record SecretsFolder(Path folder) {
      *
      * @throws IOException if the nodes' certificate lacks the host
      */
-    public void checkCertifies(String host) throws IOException {
-        if (!CertifiedHosts.read(certificate()).cover(host))
+    public void checkCertifies(Identity identity, String host) throws IOException {
+        if (!CertifiedHosts.of(identity.chain().getFirst()).cover(host))
             throw new IOException(certificate() + " is not valid for " + host
-                    + ", so clients would refuse this node: run 'tidetable secrets certify' with all hosts");
+                    + ", so clients would refuse this node: make one for all hosts, as with 'tidetable secrets certify'");
     }
 
     public ClusterSecret clusterSecret() throws IOException {
@@ -109,8 +122,8 @@ public record SecretsFolder(Path folder) {
         return new ClusterSecret(HexFormat.of().parseHex(text));
     }
 
-    public ControlConfig.Tls controlTls() {
-        return new ControlConfig.Tls(authority(), certificate(), key());
+    public ControlConfig.Tls controlTls() throws IOException {
+        return new ControlConfig.Tls(new LiveIdentity(Identity.read(this)).context());
     }
 
     /** The certificate that clients trust. It is no secret. */

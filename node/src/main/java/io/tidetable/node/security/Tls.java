@@ -1,5 +1,6 @@
 package io.tidetable.node.security;
 
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -16,22 +17,27 @@ public record Tls(SslContext server, SslContext peerServer, SslContext client) {
     private static final String PROTOCOL = "TLSv1.3";
 
     public static Tls load(SecretsFolder secrets) throws IOException {
-        var authority = secrets.authority().toFile();
-        var certificate = secrets.certificate().toFile();
-        var key = secrets.key().toFile();
+        return of(new LiveIdentity(Identity.read(secrets)));
+    }
+
+    /** The contexts follow each renewal of the identity. */
+    public static Tls of(LiveIdentity identity) throws IOException {
         return new Tls(
-                SslContextBuilder.forServer(certificate, key)
+                SslContextBuilder.forServer(identity.keys())
+                        .sslProvider(SslProvider.JDK)
                         .protocols(PROTOCOL, "TLSv1.2")
                         .build(),
-                SslContextBuilder.forServer(certificate, key)
+                SslContextBuilder.forServer(identity.keys())
+                        .sslProvider(SslProvider.JDK)
                         .protocols(PROTOCOL)
-                        .trustManager(authority)
+                        .trustManager(identity.trust())
                         .clientAuth(ClientAuth.REQUIRE)
                         .build(),
                 SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
                         .protocols(PROTOCOL)
-                        .trustManager(authority)
-                        .keyManager(certificate, key)
+                        .trustManager(identity.trust())
+                        .keyManager(identity.keys())
                         .endpointIdentificationAlgorithm(null)
                         .build());
     }

@@ -19,10 +19,10 @@ class SecretsFolderTest {
         secrets.create(List.of("*.db.example.com", "solo", "10.0.0.5", "fd00::5"));
 
         for (String host : List.of("a.db.example.com", "Solo", "10.0.0.5", "fd00:0::5", "127.0.0.1", "localhost"))
-            assertThatNoException().isThrownBy(() -> secrets.checkCertifies(host));
+            assertThatNoException().isThrownBy(() -> secrets.checkCertifies(Identity.read(secrets), host));
         for (String host : List.of("db.example.com", "a.b.db.example.com", "solo.example.com", "10.0.0.6"))
             assertThatIOException()
-                    .isThrownBy(() -> secrets.checkCertifies(host))
+                    .isThrownBy(() -> secrets.checkCertifies(Identity.read(secrets), host))
                     .withMessageContainingAll(host, "secrets certify");
     }
 

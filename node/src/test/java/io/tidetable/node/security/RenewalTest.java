@@ -1,0 +1,103 @@
+package io.tidetable.node.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.auth.AccountsFile;
+import io.tidetable.net.auth.Right;
+import io.tidetable.wire.view.Problem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RenewalTest {
+    @TempDir
+    Path root;
+
+    private SecretsFolder secrets;
+
+    @BeforeEach
+    void create() throws Exception {
+        secrets = new SecretsFolder(root.resolve("secrets"));
+        secrets.create(List.of("a.example"));
+    }
+
+    @Test
+    void aNodeKeepsItsCertificateUntilTheNewFilesAreFit() throws Exception {
+        var live = new LiveIdentity(Identity.read(secrets));
+        Identity first = live.get();
+        String firstKey = Files.readString(secrets.key());
+        String authority = Files.readString(secrets.authority());
+        try (var watcher = new CertificateWatcher(secrets, live, Optional.of("a.example"), List::of)) {
+            secrets.certify(List.of("b.example"));
+            assertRefused(watcher, "is not valid for a.example");
+
+            secrets.certify(List.of("a.example"));
+            String key = Files.readString(secrets.key());
+            PrivateFiles.write(secrets.key(), firstKey);
+            assertRefused(watcher, "is not the key of");
+            PrivateFiles.write(secrets.key(), key.replace("PRIVATE", "EC PRIVATE"));
+            assertRefused(watcher, "PKCS #8");
+            PrivateFiles.write(secrets.key(), key);
+
+            var other = new SecretsFolder(root.resolve("other"));
+            other.create(List.of());
+            PrivateFiles.write(secrets.authority(), Files.readString(other.authority()));
+            assertRefused(watcher, "is signed by no authority");
+            PrivateFiles.write(secrets.authority(), "nonsense");
+            assertRefused(watcher, "is damaged");
+            assertThat(live.get()).isEqualTo(first);
+
+            PrivateFiles.write(secrets.authority(), authority);
+            watcher.look();
+            assertThat(watcher.problems()).isEmpty();
+            assertThat(live.get()).isNotEqualTo(first).isEqualTo(Identity.read(secrets));
+        }
+    }
+
+    @Test
+    void anAccountsSecretIsReplacedWithoutClosingTheConnectionsThatHaveMovedOn() throws IOException {
+        String older = AccountsFile.add(secrets.accounts(), "app", Set.of(Right.READ));
+        Accounts accounts = Accounts.load(secrets.accounts(), false);
+        var withOlder = new EmbeddedChannel();
+        assertThat(accounts.authenticate("app", older, withOlder)).isPresent();
+        assertThatThrownBy(() -> secrets.dropOlderSecret("app")).hasMessageContaining("only one secret");
+
+        String newer = AccountsFile.addSecret(secrets.accounts(), "app");
+        assertThatThrownBy(() -> AccountsFile.addSecret(secrets.accounts(), "app")).hasMessageContaining("two secrets");
+        accounts.reload(PrivateFiles.checked(secrets.accounts()));
+        var withNewer = new EmbeddedChannel();
+        assertThat(accounts.authenticate("app", newer, withNewer)).isPresent().isEqualTo(accounts.authenticate("app", older));
+        assertThat(withOlder.isOpen()).isTrue();
+
+        secrets.dropOlderSecret("app");
+        accounts.reload(secrets.accounts());
+        assertThat(accounts.authenticate("app", older)).isEmpty();
+        assertThat(withOlder.isOpen()).isFalse();
+        assertThat(withNewer.isOpen()).isTrue();
+    }
+
+    @Test
+    void theOperatorsOwnSecretIsNotDropped() throws IOException {
+        String newer = AccountsFile.addSecret(secrets.accounts(), "admin");
+        assertThatThrownBy(() -> secrets.dropOlderSecret("admin")).hasMessageContaining("put the new credentials there first");
+
+        PrivateFiles.write(secrets.adminCredentials(), "admin:" + newer + "\n");
+        secrets.dropOlderSecret("admin");
+        assertThat(Accounts.load(secrets.accounts(), false).authenticate("admin", newer)).isPresent();
+    }
+
+    private static void assertRefused(CertificateWatcher watcher, String words) {
+        watcher.look();
+        watcher.look();
+        assertThat(watcher.problems()).extracting(Problem::text).singleElement().asString().contains(words);
+    }
+}
