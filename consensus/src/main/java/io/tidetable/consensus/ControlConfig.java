@@ -1,17 +1,16 @@
 package io.tidetable.consensus;
 
-import javax.net.ssl.SSLContext;
 import io.tidetable.consensus.net.Sockets;
 import io.tidetable.consensus.voters.VoterSet;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.wire.jobs.JobDirectory;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 
 /**
  * What a node's control log is told at start.
@@ -57,6 +56,7 @@ public record ControlConfig(
     }
 
     static Sockets sockets(Optional<Tls> tls) {
-        return tls.map(each -> Sockets.mutualTls(each.context()).ofJob(each.job())).orElse(Sockets.PLAIN);
+        return tls.map(each -> Sockets.mutualTls(each.context()).ofJob(each.job()))
+                .orElse(Sockets.PLAIN);
     }
 }

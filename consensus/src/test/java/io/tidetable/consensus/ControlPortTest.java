@@ -1,12 +1,11 @@
 package io.tidetable.consensus;
 
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.JdkSslContext;
-import javax.net.ssl.SSLContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tidetable.consensus.net.Dialer;
@@ -20,12 +19,12 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,17 +44,19 @@ final class ControlPortTest {
 
             assertThatThrownBy(() -> cluster.report(0)).isInstanceOf(UncheckedIOException.class);
             try (var member = new PooledDialer(Sockets.mutualTls(own.context()));
-                    var stranger =
-                            new PooledDialer(Sockets.mutualTls(context(authority, authority("other"))))) {
+                    var stranger = new PooledDialer(Sockets.mutualTls(context(authority, authority("other"))))) {
                 assertThatThrownBy(() -> sendNothing(member, cluster)).hasMessageContaining("not a valid Call");
                 assertThatThrownBy(() -> sendNothing(stranger, cluster))
                         .isInstanceOf(IOException.class)
                         .hasMessageNotContaining("not a valid Call");
             }
             X509Bundle other = authority("other");
-            assertThat(Sockets.mutualTls(own.context()).tryTrust(cluster.address(0))).isEmpty();
-            assertThat(Sockets.mutualTls(context(authority, other)).tryTrust(cluster.address(0))).contains(Sockets.Distrust.OF_THIS_NODE);
-            assertThat(Sockets.mutualTls(context(other, authority)).tryTrust(cluster.address(0))).contains(Sockets.Distrust.OF_THE_PEER);
+            assertThat(Sockets.mutualTls(own.context()).tryTrust(cluster.address(0)))
+                    .isEmpty();
+            assertThat(Sockets.mutualTls(context(authority, other)).tryTrust(cluster.address(0)))
+                    .contains(Sockets.Distrust.OF_THIS_NODE);
+            assertThat(Sockets.mutualTls(context(other, authority)).tryTrust(cluster.address(0)))
+                    .contains(Sockets.Distrust.OF_THE_PEER);
         }
     }
 
@@ -119,7 +120,10 @@ final class ControlPortTest {
     }
 
     private static X509Bundle authority(String name) throws Exception {
-        return new CertificateBuilder().subject("CN=" + name).setIsCertificateAuthority(true).buildSelfSigned();
+        return new CertificateBuilder()
+                .subject("CN=" + name)
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
     }
 
     private static SSLContext context(X509Bundle trusted, X509Bundle signer) throws Exception {

@@ -19,7 +19,12 @@ import java.util.stream.Stream;
  *
  * @param fullPorts the names of the ports that take no more connections
  */
-record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier<List<String>> fullPorts, Supplier<List<Problem>> ofCertificates)
+record NodeSources(
+        Sources fetched,
+        ProcessRole role,
+        KafkaSinks sinks,
+        Supplier<List<String>> fullPorts,
+        Supplier<List<Problem>> ofCertificates)
         implements Sources {
     @Override
     public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {

@@ -27,6 +27,8 @@ final class OwnCalls {
                 return "node " + id;
             }
         });
-        return answer.thenApply(Optional::of).completeOnTimeout(Optional.empty(), limit.toNanos(), TimeUnit.NANOSECONDS).join();
+        return answer.thenApply(Optional::of)
+                .completeOnTimeout(Optional.empty(), limit.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 }

@@ -1,13 +1,5 @@
 package io.tidetable.node;
 
-import io.tidetable.wire.Status;
-import io.tidetable.wire.Request;
-import io.tidetable.wire.Reply;
-import java.util.stream.Stream;
-import io.tidetable.wire.view.Problem;
-import io.tidetable.node.security.CertificateWatcher;
-import io.tidetable.node.security.Identity;
-import io.tidetable.node.security.LiveIdentity;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -44,11 +36,17 @@ import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.port.ClientPolicy;
 import io.tidetable.node.port.RequestMeters;
 import io.tidetable.node.security.AccountsWatcher;
+import io.tidetable.node.security.CertificateWatcher;
 import io.tidetable.node.security.ClusterSecret;
+import io.tidetable.node.security.Identity;
+import io.tidetable.node.security.LiveIdentity;
 import io.tidetable.node.security.NodeAccount;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
 import io.tidetable.node.threads.FreeTime;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -62,6 +60,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +97,8 @@ public final class Server {
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.of(identity)) : Optional.empty();
         Optional<String> certified = tls.map(_ -> config.advertised().host());
         if (certified.isPresent()) secrets.checkCertifies(identity.get(), certified.get());
-        var controlTls = new ControlConfig.Tls(identity.context(), parentage.jobId().number());
+        var controlTls =
+                new ControlConfig.Tls(identity.context(), parentage.jobId().number());
         ClusterSecret secret = secrets.clusterSecret();
         PeerTrust trust = new PeerTrust(peerSecret(secret), tls);
         var ofJobs = new NodeAccount(Account.JOBS, secret);
@@ -125,14 +125,17 @@ public final class Server {
                 FreeTime freeTime = new FreeTime(
                         gathering, config.threads().sharing(), config.threads().placed());
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
-                CertificateWatcher certificates = new CertificateWatcher(secrets, identity, certified, this::peers).start(registry);
+                CertificateWatcher certificates =
+                        new CertificateWatcher(secrets, identity, certified, this::peers).start(registry);
                 Acceptor acceptor = Acceptor.open(
                         config.bound(config.advertised()),
                         trust,
                         config.threads().network());
                 ControlLog.Owned controlLog = startControlLog(controlTls);
                 ProcessRole role = role(
-                        ownProcess(controlLog, controlTls, memory, node -> ofJobs.clientOptions(node, tls)), acceptor, policy);
+                        ownProcess(controlLog, controlTls, memory, node -> ofJobs.clientOptions(node, tls)),
+                        acceptor,
+                        policy);
                 ErasureDriver erasures = new ErasureDriver(
                         eraser.clientOptions(parentage.nodeOf(config.advertised()), tls)
                                 .withJob(parentage.jobId().name()),
@@ -150,8 +153,12 @@ public final class Server {
                         registry,
                         config.protocol().memory().processBytes())) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
-            var sources =
-                    new NodeSources(new PausableSources(List.of(kafka, feeds)), role, sinks, () -> fullPorts(role), certificates::problems);
+            var sources = new NodeSources(
+                    new PausableSources(List.of(kafka, feeds)),
+                    role,
+                    sinks,
+                    () -> fullPorts(role),
+                    certificates::problems);
             playing = Optional.of(role);
             var around = new Incarnation.Surroundings(
                     config,
@@ -230,7 +237,10 @@ public final class Server {
     }
 
     private OwnProcess ownProcess(
-            ControlLog controlLog, ControlConfig.Tls controlTls, MemoryAccount memory, Function<Address, ClientOptions> clients) {
+            ControlLog controlLog,
+            ControlConfig.Tls controlTls,
+            MemoryAccount memory,
+            Function<Address, ClientOptions> clients) {
         return new OwnProcess(
                 config.id(),
                 config.advertised(),
@@ -246,13 +256,16 @@ public final class Server {
     /** The other members' base addresses, or the seeds while this node does not know them. */
     private List<String> peers() {
         Stream<String> all = current()
-                .flatMap(running -> OwnCalls.ask(config.id(), running::handle, new Request.GetStatus(0), Duration.ofSeconds(5)))
+                .flatMap(running ->
+                        OwnCalls.ask(config.id(), running::handle, new Request.GetStatus(0), Duration.ofSeconds(5)))
                 .filter(Reply.StatusReport.class::isInstance)
                 .map(reply -> ((Reply.StatusReport) reply).status().nodes())
                 .filter(nodes -> !nodes.isEmpty())
-                .map(nodes -> nodes.stream().filter(node -> !node.release().isEmpty()).map(Status.NodeStatus::address))
+                .map(nodes ->
+                        nodes.stream().filter(node -> !node.release().isEmpty()).map(Status.NodeStatus::address))
                 .orElseGet(config.protocol().seeds()::stream);
-        return all.filter(address -> !address.equals(config.advertised().toString())).toList();
+        return all.filter(address -> !address.equals(config.advertised().toString()))
+                .toList();
     }
 
     private byte[] metrics() {

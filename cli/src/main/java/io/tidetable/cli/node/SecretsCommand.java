@@ -1,16 +1,16 @@
 package io.tidetable.cli.node;
 
 import io.tidetable.net.auth.Accounts;
-import io.tidetable.node.security.Identity;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Grant;
+import io.tidetable.node.security.Identity;
 import io.tidetable.node.security.SecretsFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -87,26 +87,42 @@ public final class SecretsCommand {
         command.commandLine().getOut().println(name + ":" + secret);
     }
 
-    @Command(name = "check", description = "Checks a folder's certificate, key and accounts as a node would, and shows when the certificate expires.")
+    @Command(
+            name = "check",
+            description =
+                    "Checks a folder's certificate, key and accounts as a node would, and shows when the certificate expires.")
     void check(
             @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
-            @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Hosts that the certificate must cover.")
-                    @Nullable List<String> hosts)
+            @Option(
+                            names = "--hosts",
+                            split = ",",
+                            paramLabel = "HOST",
+                            description = "Hosts that the certificate must cover.")
+                    @Nullable
+                    List<String> hosts)
             throws IOException {
         SecretsFolder secrets = new SecretsFolder(folder).checked();
         Identity identity = Identity.read(secrets);
         for (String host : Objects.requireNonNullElse(hosts, List.<String>of())) secrets.checkCertifies(identity, host);
         var _ = secrets.clusterSecret();
         var _ = Accounts.load(secrets.accounts(), false);
-        command.commandLine().getOut().printf("The files fit together. The certificate expires at %s, and its authority at %s.%n", identity.expiry(), identity.authorityExpiry());
+        command.commandLine()
+                .getOut()
+                .printf(
+                        "The files fit together. The certificate expires at %s, and its authority at %s.%n",
+                        identity.expiry(), identity.authorityExpiry());
     }
 
-    @Command(name = "add-secret", description = "Gives an account a second secret, and prints the new credentials only this once. Both work until drop-secret.")
+    @Command(
+            name = "add-secret",
+            description =
+                    "Gives an account a second secret, and prints the new credentials only this once. Both work until drop-secret.")
     void addSecret(
             @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
             @Parameters(paramLabel = "NAME", description = "The account's name.") String name)
             throws IOException {
-        String secret = AccountsFile.addSecret(new SecretsFolder(folder).checked().accounts(), name);
+        String secret =
+                AccountsFile.addSecret(new SecretsFolder(folder).checked().accounts(), name);
         command.commandLine().getOut().println(name + ":" + secret);
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.consensus.net;
 
-import java.nio.ByteBuffer;
 import io.tidetable.wire.Release;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -11,6 +10,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.apache.ratis.util.IOUtils;
 

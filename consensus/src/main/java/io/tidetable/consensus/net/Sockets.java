@@ -1,18 +1,14 @@
 package io.tidetable.consensus.net;
 
-import java.security.cert.CertificateException;
-import java.util.Objects;
-import java.util.Optional;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +54,9 @@ public final class Sockets {
             trustsPeer = true;
             // In TLS 1.3, a caller hears only now whether its own certificate was accepted.
             secure.getOutputStream().write(Connection.TRIAL);
-            return secure.getInputStream().read() == Connection.TRIAL[0] ? Optional.empty() : Optional.of(Distrust.OF_THIS_NODE);
+            return secure.getInputStream().read() == Connection.TRIAL[0]
+                    ? Optional.empty()
+                    : Optional.of(Distrust.OF_THIS_NODE);
         } catch (IOException e) {
             if (trustsPeer) return Optional.of(Distrust.OF_THIS_NODE);
             return e.getCause() instanceof CertificateException ? Optional.of(Distrust.OF_THE_PEER) : Optional.empty();

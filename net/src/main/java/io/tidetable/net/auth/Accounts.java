@@ -1,13 +1,11 @@
 package io.tidetable.net.auth;
 
-import java.util.List;
 import io.netty.channel.Channel;
 import io.tidetable.wire.batch.StreamNotes;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -85,7 +83,9 @@ public final class Accounts {
             if (listed == null) {
                 if (contents.faults().containsKey(name)) kept.put(name, entry);
             } else {
-                List<String> hashes = entry.hashes().stream().filter(listed.hashes()::contains).toList();
+                List<String> hashes = entry.hashes().stream()
+                        .filter(listed.hashes()::contains)
+                        .toList();
                 if (!hashes.isEmpty())
                     kept.put(name, new AccountsFile.Entry(entry.account().narrowedTo(listed.account()), hashes));
             }
@@ -102,7 +102,9 @@ public final class Accounts {
         for (Watch watch : watches) {
             if (!changed.contains(watch.account)) continue;
             AccountsFile.Entry now = entries.getOrDefault(watch.account, NOBODY);
-            if (!now.accepts(watch.hash) || !now.account().equals(before.getOrDefault(watch.account, NOBODY).account())) {
+            if (!now.accepts(watch.hash)
+                    || !now.account()
+                            .equals(before.getOrDefault(watch.account, NOBODY).account())) {
                 var _ = watch.connection.close();
             }
         }

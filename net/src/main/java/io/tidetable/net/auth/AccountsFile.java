@@ -1,12 +1,11 @@
 package io.tidetable.net.auth;
 
-import java.util.Locale;
-import java.nio.file.StandardCopyOption;
 import io.tidetable.wire.TextFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -43,7 +43,8 @@ public final class AccountsFile {
         boolean accepts(String hash) {
             boolean found = false;
             for (String known : hashes)
-                found |= MessageDigest.isEqual(known.getBytes(StandardCharsets.US_ASCII), hash.getBytes(StandardCharsets.US_ASCII));
+                found |= MessageDigest.isEqual(
+                        known.getBytes(StandardCharsets.US_ASCII), hash.getBytes(StandardCharsets.US_ASCII));
             return found;
         }
     }
@@ -87,7 +88,8 @@ public final class AccountsFile {
     public static String addSecret(Path file, String name) throws IOException {
         List<String> hashes = hashesOf(file, name);
         if (hashes.size() > 1)
-            throw new IllegalArgumentException("account '" + name + "' has two secrets already: once no client uses the older, run 'secrets drop-secret'");
+            throw new IllegalArgumentException("account '" + name
+                    + "' has two secrets already: once no client uses the older, run 'secrets drop-secret'");
         String secret = newSecret();
         replaceHashes(file, name, hashes.getFirst() + "," + hash(secret));
         return secret;
@@ -97,7 +99,8 @@ public final class AccountsFile {
     public static void dropOlderSecret(Path file, String name) throws IOException {
         List<String> hashes = hashesOf(file, name);
         if (hashes.size() < 2)
-            throw new IllegalArgumentException("account '" + name + "' has only one secret: run 'secrets add-secret' first");
+            throw new IllegalArgumentException(
+                    "account '" + name + "' has only one secret: run 'secrets add-secret' first");
         replaceHashes(file, name, hashes.getLast());
     }
 
@@ -118,8 +121,17 @@ public final class AccountsFile {
         Path real = file.toRealPath();
         String text = Files.readString(real, StandardCharsets.ISO_8859_1)
                 .replaceFirst("(?m)^(\\h*" + Pattern.quote(name) + "\\h+\\S+\\h+)\\S+", "$1" + hashes);
-        Path draft = Files.copy(real, real.resolveSibling(".draft-accounts"), StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
-        Files.writeString(draft, text, StandardCharsets.ISO_8859_1, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        Path draft = Files.copy(
+                real,
+                real.resolveSibling(".draft-accounts"),
+                StandardCopyOption.COPY_ATTRIBUTES,
+                StandardCopyOption.REPLACE_EXISTING);
+        Files.writeString(
+                draft,
+                text,
+                StandardCharsets.ISO_8859_1,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
         Files.move(draft, real, StandardCopyOption.ATOMIC_MOVE);
     }
 
@@ -160,7 +172,8 @@ public final class AccountsFile {
 
     static String hash(String secret) {
         try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every Java runtime has SHA-256", e);
         }
@@ -172,7 +185,9 @@ public final class AccountsFile {
         checkName(words[0]);
         List<Grant> rights =
                 Arrays.stream(words[1].split(",", -1)).map(Grant::parse).toList();
-        return new Entry(Account.of(words[0], rights), List.of(words[2].toLowerCase(Locale.ROOT).split(",", -1)));
+        return new Entry(
+                Account.of(words[0], rights),
+                List.of(words[2].toLowerCase(Locale.ROOT).split(",", -1)));
     }
 
     private static void checkName(String name) {

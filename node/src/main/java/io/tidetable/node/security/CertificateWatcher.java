@@ -40,7 +40,8 @@ public final class CertificateWatcher implements AutoCloseable {
      * @param host the name by which clients reach the node, if they use TLS
      * @param peers the base addresses of the other nodes
      */
-    public CertificateWatcher(SecretsFolder secrets, LiveIdentity live, Optional<String> host, Supplier<List<String>> peers) {
+    public CertificateWatcher(
+            SecretsFolder secrets, LiveIdentity live, Optional<String> host, Supplier<List<String>> peers) {
         this.secrets = secrets;
         this.live = live;
         this.host = host;
@@ -91,20 +92,26 @@ public final class CertificateWatcher implements AutoCloseable {
                     throw new IOException(
                             switch (distrust.get()) {
                                 case OF_THIS_NODE ->
-                                    "the node at %s does not trust the new certificate: add its authority to authority.pem on all nodes first".formatted(peer);
+                                    "the node at %s does not trust the new certificate: add its authority to authority.pem on all nodes first"
+                                            .formatted(peer);
                                 case OF_THE_PEER ->
-                                    "the new authority.pem lacks the authority of the node at %s: give all nodes their new certificates first".formatted(peer);
+                                    "the new authority.pem lacks the authority of the node at %s: give all nodes their new certificates first"
+                                            .formatted(peer);
                             });
             }
         }
         live.replace(next);
-        AUDIT.info("now using a certificate that expires at {}, and {} authorities", next.expiry(), next.authorities().size());
+        AUDIT.info(
+                "now using a certificate that expires at {}, and {} authorities",
+                next.expiry(),
+                next.authorities().size());
     }
 
     private void expiryGauge(MeterRegistry meters, String whose, Function<Identity, Instant> expiry) {
         Gauge.builder(
                         "tidetable.node.certificate.remaining",
-                        () -> Duration.between(Instant.now(), expiry.apply(live.get())).toSeconds())
+                        () -> Duration.between(Instant.now(), expiry.apply(live.get()))
+                                .toSeconds())
                 .description("The time until a certificate that is in use expires")
                 .baseUnit("seconds")
                 .tag("of", whose)
@@ -115,7 +122,8 @@ public final class CertificateWatcher implements AutoCloseable {
         Instant now = Instant.now();
         String when = expiry.truncatedTo(ChronoUnit.SECONDS).toString();
         if (expiry.isBefore(now))
-            problems.add(Problem.Code.UNFIT_NODE.fault(whose + " expired at " + when + ", so new connections fail: renew it"));
+            problems.add(Problem.Code.UNFIT_NODE.fault(
+                    whose + " expired at " + when + ", so new connections fail: renew it"));
         else if (expiry.isBefore(now.plus(WARNING)))
             problems.add(Problem.Code.UNFIT_NODE.notice(whose + " expires at " + when + ": renew it"));
     }

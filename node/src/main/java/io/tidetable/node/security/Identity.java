@@ -41,14 +41,18 @@ public record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Cer
 
     /** When the first certificate of the chain expires. */
     public Instant expiry() {
-        return chain.stream().map(Identity::expiryOf).min(Comparator.naturalOrder()).orElseThrow();
+        return chain.stream()
+                .map(Identity::expiryOf)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     /** When the authority that has signed the chain expires. */
     public Instant authorityExpiry() {
         return authorities.stream()
                 .filter(authority -> chain.stream()
-                        .anyMatch(signed -> signed.getIssuerX500Principal().equals(authority.getSubjectX500Principal())))
+                        .anyMatch(
+                                signed -> signed.getIssuerX500Principal().equals(authority.getSubjectX500Principal())))
                 .map(Identity::expiryOf)
                 .max(Comparator.naturalOrder())
                 .orElseGet(this::expiry);
@@ -63,7 +67,8 @@ public record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Cer
         try {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
-            for (int i = 0; i < authorities.size(); i++) store.setCertificateEntry("authority " + i, authorities.get(i));
+            for (int i = 0; i < authorities.size(); i++)
+                store.setCertificateEntry("authority " + i, authorities.get(i));
             var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             factory.init(store);
             return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
@@ -93,10 +98,12 @@ public record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Cer
         Instant start = chain.getFirst().getNotBefore().toInstant();
         if (expiry().isBefore(now)) throw new IOException(secrets.certificate() + " expired at " + expiry());
         if (start.isAfter(now))
-            throw new IOException(secrets.certificate() + " is not valid before " + start + ", and this clock says " + now);
+            throw new IOException(
+                    secrets.certificate() + " is not valid before " + start + ", and this clock says " + now);
         if (signers().isEmpty())
-            throw new IOException("%s is signed by no authority in %s: add its authority to that file first, on all nodes and clients"
-                    .formatted(secrets.certificate(), secrets.authority()));
+            throw new IOException(
+                    "%s is signed by no authority in %s: add its authority to that file first, on all nodes and clients"
+                            .formatted(secrets.certificate(), secrets.authority()));
         if (authorityExpiry().isBefore(now))
             throw new IOException("the authority in " + secrets.authority() + " expired at " + authorityExpiry());
         try {
@@ -106,7 +113,9 @@ public record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Cer
             trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
         } catch (CertificateException e) {
             throw new IOException(
-                    secrets.certificate() + " must be valid for servers and for clients (serverAuth, clientAuth): " + e.getMessage(), e);
+                    secrets.certificate() + " must be valid for servers and for clients (serverAuth, clientAuth): "
+                            + e.getMessage(),
+                    e);
         }
     }
 
@@ -135,7 +144,8 @@ public record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Cer
         String algorithm = certificate.getPublicKey().getAlgorithm();
         try {
             PrivateKey key = KeyFactory.getInstance(algorithm)
-                    .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
             Signature signature = Signature.getInstance(
                     switch (algorithm) {
                         case "RSA" -> "SHA256withRSA";

@@ -59,7 +59,9 @@ public final class LiveIdentity {
     private final class Keys extends X509ExtendedKeyManager {
         private @Nullable String aliasFor(String... keyTypes) {
             InUse now = inUse;
-            return Arrays.asList(keyTypes).contains(now.identity.key().getAlgorithm()) ? Integer.toString(now.number) : null;
+            return Arrays.asList(keyTypes).contains(now.identity.key().getAlgorithm())
+                    ? Integer.toString(now.number)
+                    : null;
         }
 
         @Override
@@ -106,22 +108,26 @@ public final class LiveIdentity {
 
     private final class Trust extends X509ExtendedTrustManager {
         @Override
-        public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
+        public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+                throws CertificateException {
             inUse.trust.checkClientTrusted(chain, type, socket);
         }
 
         @Override
-        public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
+        public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+                throws CertificateException {
             inUse.trust.checkServerTrusted(chain, type, socket);
         }
 
         @Override
-        public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
+        public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+                throws CertificateException {
             inUse.trust.checkClientTrusted(chain, type, engine);
         }
 
         @Override
-        public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
+        public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+                throws CertificateException {
             inUse.trust.checkServerTrusted(chain, type, engine);
         }
 

@@ -72,7 +72,9 @@ public record SecretsFolder(Path folder) {
     /** Replaces the nodes' certificate with one for these hosts. Nodes that still have the old one stay trusted. */
     public void certify(List<String> hosts) throws IOException, GeneralSecurityException {
         if (!Presence.exists(signer().store()))
-            throw new IOException(signer().store() + " is missing: run this on the folder that 'secrets create' made, or ask your own authority for a certificate");
+            throw new IOException(
+                    signer().store()
+                            + " is missing: run this on the folder that 'secrets create' made, or ask your own authority for a certificate");
         Authority.Issued node = signer().issue(Stream.concat(hosts.stream(), LOOPBACK.stream())
                 .distinct()
                 .toList());
@@ -86,8 +88,10 @@ public record SecretsFolder(Path folder) {
     public void dropOlderSecret(String account) throws IOException {
         if (Presence.exists(adminCredentials())) {
             String own = TextFile.read(adminCredentials()).strip();
-            if (own.startsWith(account + ":") && AccountsFile.isOlderSecret(accounts(), account, own.substring(account.length() + 1)))
-                throw new IOException(adminCredentials() + " holds the secret that would be dropped: put the new credentials there first");
+            if (own.startsWith(account + ":")
+                    && AccountsFile.isOlderSecret(accounts(), account, own.substring(account.length() + 1)))
+                throw new IOException(adminCredentials()
+                        + " holds the secret that would be dropped: put the new credentials there first");
         }
         AccountsFile.dropOlderSecret(accounts(), account);
     }
@@ -111,8 +115,9 @@ public record SecretsFolder(Path folder) {
      */
     public void checkCertifies(Identity identity, String host) throws IOException {
         if (!CertifiedHosts.of(identity.chain().getFirst()).cover(host))
-            throw new IOException(certificate() + " is not valid for " + host
-                    + ", so clients would refuse this node: make one for all hosts, as with 'tidetable secrets certify'");
+            throw new IOException(
+                    certificate() + " is not valid for " + host
+                            + ", so clients would refuse this node: make one for all hosts, as with 'tidetable secrets certify'");
     }
 
     public ClusterSecret clusterSecret() throws IOException {

@@ -1,9 +1,9 @@
 package io.tidetable.node.security;
 
-import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 
 /**

@@ -72,10 +72,13 @@ class RenewalTest {
         assertThatThrownBy(() -> secrets.dropOlderSecret("app")).hasMessageContaining("only one secret");
 
         String newer = AccountsFile.addSecret(secrets.accounts(), "app");
-        assertThatThrownBy(() -> AccountsFile.addSecret(secrets.accounts(), "app")).hasMessageContaining("two secrets");
+        assertThatThrownBy(() -> AccountsFile.addSecret(secrets.accounts(), "app"))
+                .hasMessageContaining("two secrets");
         accounts.reload(PrivateFiles.checked(secrets.accounts()));
         var withNewer = new EmbeddedChannel();
-        assertThat(accounts.authenticate("app", newer, withNewer)).isPresent().isEqualTo(accounts.authenticate("app", older));
+        assertThat(accounts.authenticate("app", newer, withNewer))
+                .isPresent()
+                .isEqualTo(accounts.authenticate("app", older));
         assertThat(withOlder.isOpen()).isTrue();
 
         secrets.dropOlderSecret("app");
@@ -88,16 +91,22 @@ class RenewalTest {
     @Test
     void theOperatorsOwnSecretIsNotDropped() throws IOException {
         String newer = AccountsFile.addSecret(secrets.accounts(), "admin");
-        assertThatThrownBy(() -> secrets.dropOlderSecret("admin")).hasMessageContaining("put the new credentials there first");
+        assertThatThrownBy(() -> secrets.dropOlderSecret("admin"))
+                .hasMessageContaining("put the new credentials there first");
 
         PrivateFiles.write(secrets.adminCredentials(), "admin:" + newer + "\n");
         secrets.dropOlderSecret("admin");
-        assertThat(Accounts.load(secrets.accounts(), false).authenticate("admin", newer)).isPresent();
+        assertThat(Accounts.load(secrets.accounts(), false).authenticate("admin", newer))
+                .isPresent();
     }
 
     private static void assertRefused(CertificateWatcher watcher, String words) {
         watcher.look();
         watcher.look();
-        assertThat(watcher.problems()).extracting(Problem::text).singleElement().asString().contains(words);
+        assertThat(watcher.problems())
+                .extracting(Problem::text)
+                .singleElement()
+                .asString()
+                .contains(words);
     }
 }

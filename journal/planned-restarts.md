@@ -1,0 +1,28 @@
+# A restart that copies nothing
+
+## The problem
+
+A node that got SIGTERM waited until all its history was written anew on other disks, and was given places the same way at its return. That took 33 to 120 s a node, and grew with the rows.
+
+## The options
+
+| option | so |
+| --- | --- |
+| Fence the node. | It exists, and moves all partitions in one record. But it aborts the epoch, makes acknowledgements wait for leases, and counts against the machine. |
+| Stop at once, as in a crash. | Repair starts at once, and reads turn stale. |
+| **Swap with standbys after a commit, and give the places to temporary replicas.** | No epoch is aborted. It needs one new fact in the control log: that this absence is planned. |
+
+`Decision.Restart` replaces `Drain`, whose replay must not change. The stopped node's disk counts as the third copy of old history, as a fenced node's does. So the data still outlives any two lost machines, though it may have to wait for the stopped one.
+Repair starts after a minute, at a return with an empty disk, or when a second holder of the partition is missing. [An earlier wait](coming-back.md) was undone because it also covered crashes, where the disk may be gone.
+
+Moves went 16 owners and 64 places at a time, which needed ten rounds for a node of five. They now take a third of the node's share a round. Nothing is levelled for load while the node is away.
+
+## Wrong guesses
+
+- The minute first began at the node's removal. In the simulator, a node that handed over and never stopped then kept its partitions moving for ever. It now begins with the handover.
+- An operator's drain of a node that is owed places would have waited for a repair that nothing asked for. The copies of a draining node no longer spare a repair.
+
+## Still open
+
+With the producer's node and the controller stopping as one, the new controller's first tick can find the producer between two nodes. One of 40 simulated rolling restarts of six nodes had one stale read of that kind, and another lost an epoch. Both restarted the next node before `status` allowed it.
+A checkpoint that is due anyway makes a temporary replica whole, and the returning node then gets that place by a copy.
