@@ -94,7 +94,7 @@ public final class Shuffle {
         this.partitions = partitions;
         this.letters = letters;
         order = new StreamOrder(plan);
-        outbox = new Outbox(partitions, order);
+        outbox = new Outbox(plan, partitions, order);
         combiner = new Combiner(plan, activity, this::reject);
         staged = combiner.staged;
         spilledSinceMark = new SpilledOutput(plan.version());

@@ -11,6 +11,8 @@ import io.tidetable.engine.shuffle.HotKeys;
 import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.tuple.Columns;
 import io.tidetable.engine.tuple.FieldLoop;
+import io.tidetable.engine.shuffle.Models;
+import io.tidetable.engine.tuple.Model;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.codec.MalformedException;
@@ -28,6 +30,10 @@ public final class RecordBatch {
 
     private final Plan.Stage[] stages;
     private final Slots[] views;
+
+    /** By stage, the last model that the input has had. */
+    private final @Nullable Model[] models;
+
     private final MemorySegment slots;
 
     // For each record that starts a run of one stage's, that stage, where the run ends, and where its slots lie.
@@ -36,7 +42,7 @@ public final class RecordBatch {
 
     private final long[] runSlots = new long[ProbeBatch.SIZE + 1];
     private final HotKeys hotKeys;
-    /** For the runs of bytes that a {@link RecordedInput} holds in two parts. */
+    /** For the runs of bytes that the input holds in two parts. */
     private final Space joined = new Space();
 
     private long at;
@@ -59,6 +65,7 @@ public final class RecordBatch {
         this.hotKeys = hotKeys;
         stages = plan.stages().toArray(Plan.Stage[]::new);
         views = plan.stages().stream().map(stage -> new Slots(stage.input())).toArray(Slots[]::new);
+        models = new Model[stages.length];
         int slotBytes = plan.stages().stream()
                 .mapToInt(stage -> stage.input().slotBytes())
                 .max()
@@ -93,7 +100,7 @@ public final class RecordBatch {
         joined.clear();
         for (size = 0; at < end && size + recordsAhead() <= ProbeBatch.SIZE; ) {
             int from = size;
-            runStages[from] = (int) Varints.getSmall(at);
+            runStages[from] = Models.stageOf((int) Varints.getSmall(at), stages.length);
             size = columns != null ? readColumns(columns, from) : decodeRun(from);
             if (at > end) throw new MalformedException("a record of a task's input is cut short");
             hash(from, size);
@@ -181,15 +188,33 @@ public final class RecordBatch {
     private int decodeRun(int from) {
         int id = runStages[from];
         FieldLoop decoding = stage(from).input().decoding();
+        int differencesTag = Models.differencesTag(id, stages.length);
+        int modelTag = Models.modelTag(id, stages.length);
+        if (models[id] == null && Varints.getSmall(at) == modelTag) models[id] = new Model(stage(from).input());
+        Model model = models[id];
+        if (model != null) model.startReading(joined, ProbeBatch.SIZE - from);
         long stride = views[id].slotBytes;
         long record = runSlots[from];
         long next = at;
         int index = from;
-        do {
-            next = decoding.run(Varints.afterSmall(next), end, record);
+        while (index < ProbeBatch.SIZE && next < end) {
+            long tag = Varints.getSmall(next);
+            long fields = Varints.afterSmall(next);
+            if (model != null && tag == differencesTag) {
+                next = model.read(fields, record);
+            } else if (tag == id) {
+                next = decoding.run(fields, end, record);
+            } else if (model != null && tag == modelTag) {
+                next = model.decode(fields);
+                continue;
+            } else {
+                break;
+            }
             record += stride;
             index++;
-        } while (index < ProbeBatch.SIZE && next < end && Varints.getSmall(next) == id);
+        }
+        if (model != null) model.endReading(joined);
+        if (next == at) throw new MalformedException("a record of a task's input has an unknown tag");
         at = next;
         return index;
     }

@@ -140,7 +140,8 @@ public final class Memory {
             read(from, to, 0, length);
             return;
         }
-        readTwoWords(from, to, 0);
+        readWord(from, to, 0, 0);
+        readWord(from, to, 0, Long.BYTES);
     }
 
     /** The same, to the end of a {@link Buffer} or a {@link Space}, where the {@link #SLACK} after the value may be spoilt. */
@@ -175,23 +176,24 @@ public final class Memory {
 
     /** The same, for a range that is mostly the size of an event. */
     public static void readShort(long from, byte[] to, int at, int length) {
-        if (length < TWO_WORDS || length > MAX_SHORT_BYTES) {
+        if (length < Long.BYTES || length > MAX_SHORT_BYTES) {
             read(from, to, at, length);
             return;
         }
         Objects.checkFromIndexSize(at, length, to.length);
-        int last = length - TWO_WORDS;
-        int second = Math.min(last, TWO_WORDS);
-        readTwoWords(from, to, at);
-        readTwoWords(from + second, to, (long) at + second);
-        for (int offset = 2 * TWO_WORDS; offset < last; offset += TWO_WORDS)
-            readTwoWords(from + offset, to, (long) at + offset);
-        readTwoWords(from + last, to, (long) at + last);
+        int last = length - Long.BYTES;
+        readWord(from, to, at, 0);
+        readWord(from, to, at, Math.min(last, Long.BYTES));
+        readWord(from, to, at, Math.min(last, TWO_WORDS));
+        for (int offset = TWO_WORDS + Long.BYTES; offset < last; offset += TWO_WORDS) {
+            readWord(from, to, at, offset);
+            readWord(from, to, at, Math.min(last, offset + Long.BYTES));
+        }
+        readWord(from, to, at, last);
     }
 
-    private static void readTwoWords(long from, byte[] to, long at) {
-        UNSAFE.putLong(to, Unsafe.ARRAY_BYTE_BASE_OFFSET + at, getLong(from));
-        UNSAFE.putLong(to, Unsafe.ARRAY_BYTE_BASE_OFFSET + at + Long.BYTES, getLong(from + Long.BYTES));
+    private static void readWord(long from, byte[] to, long at, int offset) {
+        UNSAFE.putLong(to, Unsafe.ARRAY_BYTE_BASE_OFFSET + at + offset, getLong(from + offset));
     }
 
     public static byte[] read(long from, int length) {

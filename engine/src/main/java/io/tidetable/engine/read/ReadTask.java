@@ -75,6 +75,7 @@ public final class ReadTask {
 
     public Program.Routed route(Program.Input input, Routing routing, Program.Budget room) {
         shuffle.sendFromReadTask();
+        shuffle.outbox.useModel(routing);
         List<long[]> times = new ArrayList<>();
         var limit = new ReadLimit(room, routing, shuffle);
         shuffle.stopIf(limit::stopsBeforeEvent);

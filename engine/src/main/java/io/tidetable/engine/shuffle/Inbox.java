@@ -7,7 +7,9 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks of one round, as {@link Outbox} made them. */
@@ -32,6 +34,8 @@ public final class Inbox {
     /** Segments with one run, in a negative bucket, which no partition has. */
     private final List<Segment> announcements = new ArrayList<>();
 
+    private final List<Segment> models = new ArrayList<>();
+
     private @Nullable Runs runs;
 
     /**
@@ -49,7 +53,8 @@ public final class Inbox {
                     throw new IllegalStateException(
                             "job version " + version + " got a block of version " + Bytes.getInt(bytes, at));
                 Segment segment = new Segment(block, bytes, at, Bytes.getInt(bytes, at + Integer.BYTES));
-                (segment.bucket(0) < 0 ? announcements : records).add(segment);
+                int bucket = segment.bucket(0);
+                (bucket >= 0 ? records : bucket == Outbox.MODEL_BUCKET ? models : announcements).add(segment);
                 at = segment.from(segment.runs);
             }
         }
@@ -73,8 +78,20 @@ public final class Inbox {
             all[block] = inMemory(fetched.get(block - blocks.length));
             segments.add(new Segment(block, all[block], 0, Bytes.getInt(all[block], Integer.BYTES)));
         }
-        runs = new Runs(all, fetched, segments, partitions);
+        runs = new Runs(all, modelsByBlock(all.length), fetched, segments, partitions);
         return runs;
+    }
+
+    /** Equal models are one array, so that a partition's input seldom needs more than one. */
+    private byte[][] modelsByBlock(int count) {
+        byte[][] byBlock = new byte[count][];
+        Arrays.fill(byBlock, Runs.NO_MODEL);
+        Map<ByteBuffer, byte[]> distinct = new HashMap<>();
+        for (Segment segment : models) {
+            byte[] model = Arrays.copyOfRange(segment.bytes, segment.from(0), segment.from(1));
+            byBlock[segment.block] = distinct.computeIfAbsent(ByteBuffer.wrap(model), ByteBuffer::array);
+        }
+        return byBlock;
     }
 
     /** Of a spilled segment, only the directory. */

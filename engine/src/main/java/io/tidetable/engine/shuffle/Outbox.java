@@ -7,12 +7,15 @@ import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.tuple.FieldLoop;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.tuple.Model;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records on their way to partitions, which {@link #seal} sorts into a segment for each node. A block is any number of
@@ -23,11 +26,15 @@ import java.util.List;
  * ordered:  a {@link StreamOrder} header, if the job needs one | stage: varint | packed fields
  * partial:  weight: varint | stage: varint | packed fields
  * </pre>
+ *
+ * A read task's ordered records may be differences from a model instead, as {@link Models} says. The model then comes first in the
+ * block, as the one run of a segment, in {@link #MODEL_BUCKET}.
  */
 public final class Outbox {
     public static final int HEADER_BYTES = 8;
     public static final int RUN_BYTES = 8;
     public static final int NO_HEADER = Integer.MIN_VALUE;
+    static final int MODEL_BUCKET = Integer.MIN_VALUE;
 
     private final Buffer data = new Buffer();
 
@@ -48,7 +55,14 @@ public final class Outbox {
     private final boolean ranked;
     private final StreamOrder order;
 
-    public Outbox(int partitions, StreamOrder order) {
+    private final Models models;
+
+    public Outbox(Plan plan, int partitions, StreamOrder order) {
+        this(new Models(plan), partitions, order);
+    }
+
+    private Outbox(Models models, int partitions, StreamOrder order) {
+        this.models = models;
         this.order = order;
         ranked = order.needed;
         places = new int[2 * partitions];
@@ -60,6 +74,11 @@ public final class Outbox {
 
     public static int partialBucket(int partition) {
         return 2 * partition + 1;
+    }
+
+    /** Up to the next {@link #seal}, sends what its records have in common only once to each node. Nothing may spill meanwhile. */
+    public void useModel(Routing routing) {
+        models.startSampling(routing.nodes());
     }
 
     public int bytes() {
@@ -87,6 +106,7 @@ public final class Outbox {
 
     public void clear() {
         dropLast(records.size() / Long.BYTES);
+        models.clear();
     }
 
     public void dropLast(int count) {
@@ -99,19 +119,24 @@ public final class Outbox {
 
     /** Returns the bytes that the record takes. */
     public int addOrdered(int partition, int stage, Slots record) {
+        if (models.isSampling()) models.sample(stage, record);
         int before = data.size();
         int start = ranked ? order.open(data, earlierRecords + records()) : 0;
-        int end = add(orderedBucket(partition), reserve(record), stage, record);
+        long at = reserve(record);
+        long written = writeDifferences(models.of(stage), models.differencesTag(stage), at, record.slots());
+        if (written == Model.MISFIT) written = record.encode(Varints.putSmall(at, stage));
+        int end = add(orderedBucket(partition), written);
         if (ranked) order.close(data, start);
         return end - before;
     }
 
     public void addPartial(int partition, int stage, Slots record, long weight) {
-        add(partialBucket(partition), Varints.putSmall(reserve(record), weight), stage, record);
+        long tag = Varints.putSmall(reserve(record), weight);
+        add(partialBucket(partition), record.encode(Varints.putSmall(tag, stage)));
     }
 
     /**
-     * Adds a packed batch's events as they are, for an ordered stage. Stops before an event that is not
+     * Adds a packed batch's events, for an ordered stage. Stops before an event that is not
      * plainly right, so that only the general path makes dead letters, and returns the address there.
      *
      * @param event a flyweight of their shape
@@ -122,8 +147,11 @@ public final class Outbox {
         FieldLoop decoding = event.shape().checkedDecoding();
         long slots = event.slots();
         int partitions = places.length / 2;
-        // An event has three bytes or more, and grows by no more than its rank and its stage.
-        long to = data.reserve(Math.toIntExact(end - from + 4 * (stop - from + 2)));
+        // An event has three bytes or more, and grows by no more than its rank, its tag, and a varint for each field.
+        long growth = (4 + Varints.MAX_BYTES) * (stop - from + 2 + event.shape().width());
+        long to = data.reserve(Math.toIntExact(end - from + growth));
+        Model model = models.of(stage);
+        int differences = models.differencesTag(stage);
         long origin = data.start();
         long entry = records.reserve(Math.toIntExact((stop - from) * Long.BYTES));
         long at = from;
@@ -140,9 +168,13 @@ public final class Outbox {
                 long hash = KeyHash.of(Memory.getLong(slots + key + Slots.ADDRESS), keyLength);
                 long rank = to;
                 long start = ranked ? to + StreamOrder.FIRST_HEADER_BYTES : to;
-                long copy = Varints.putSmall(start, stage);
-                Memory.appendLong(fields, copy, (int) (next - fields));
-                to = copy + next - fields;
+                to = writeDifferences(model, differences, start, slots);
+                if (to == Model.MISFIT) {
+                    long copy = Varints.putSmall(start, stage);
+                    Memory.appendLong(fields, copy, (int) (next - fields));
+                    to = copy + next - fields;
+                    if (models.isSampling()) model = models.sample(stage, event);
+                }
                 if (ranked)
                     StreamOrder.putFirstHeader(
                             rank, to - start, earlierRecords + (entry - records.start()) / Long.BYTES);
@@ -158,9 +190,13 @@ public final class Outbox {
         return at;
     }
 
+    private static long writeDifferences(@Nullable Model model, int tag, long at, long slots) {
+        return model == null ? Model.MISFIT : model.write(Varints.putSmall(at, tag), slots);
+    }
+
     /** An empty outbox for the same partitions. */
     Outbox another() {
-        return new Outbox(places.length / 2, order);
+        return new Outbox(models.another(), places.length / 2, order);
     }
 
     /** Adds copies of another outbox's records, from that one on, until this has enough bytes. Returns the first that it left out. */
@@ -183,9 +219,9 @@ public final class Outbox {
         return data.reserve(2 * Varints.MAX_BYTES + record.mostPackedBytes);
     }
 
-    /** Returns where the record ends. */
-    private int add(int bucket, long at, int stage, Slots record) {
-        data.endAt(record.encode(Varints.putSmall(at, stage)));
+    /** Keeps the record that has been written up to that address, and returns where it ends. */
+    private int add(int bucket, long written) {
+        data.endAt(written);
         int end = data.size();
         records.addLong(pair(end, bucket));
         return end;
@@ -205,12 +241,14 @@ public final class Outbox {
         int[] nodeOf = routing.nodeOfPartition();
         int[] runs = new int[routing.nodes()];
         for (int bucket = 0; bucket < places.length; bucket++) if (places[bucket] != 0) runs[nodeOf[bucket >> 1]]++;
+        byte[] model = modelSegment(version);
         byte[][] segments = new byte[runs.length][];
         int[] ends = new int[runs.length];
         for (int node = 0; node < runs.length; node++) {
             ends[node] = runs[node] == 0 ? 0 : HEADER_BYTES + runs[node] * RUN_BYTES;
-            segments[node] = new byte[Math.toIntExact(ends[node] + nodeBytes[node])];
-            if (runs[node] > 0) Bytes.putLong(segments[node], 0, pair(version, runs[node]));
+            int bytes = runs[node] == 0 ? 0 : Math.toIntExact(model.length + ends[node] + nodeBytes[node]);
+            segments[node] = Arrays.copyOf(model, bytes);
+            if (runs[node] > 0) Bytes.putLong(segments[node], model.length, pair(version, runs[node]));
         }
         Arrays.fill(runs, 0);
         for (int bucket = 0; bucket < places.length; bucket++) {
@@ -218,10 +256,22 @@ public final class Outbox {
             int node = nodeOf[bucket >> 1];
             int place = ends[node];
             ends[node] += places[bucket];
-            places[bucket] = place;
-            Bytes.putLong(segments[node], HEADER_BYTES + runs[node]++ * RUN_BYTES, pair(bucket, ends[node]));
+            places[bucket] = model.length + place;
+            int entry = model.length + HEADER_BYTES + runs[node]++ * RUN_BYTES;
+            Bytes.putLong(segments[node], entry, pair(bucket, ends[node]));
         }
         return segments;
+    }
+
+    /** No bytes if there is no model. */
+    private byte[] modelSegment(int version) {
+        byte[] model = models.tagged();
+        if (model.length == 0) return model;
+        byte[] segment = new byte[HEADER_BYTES + RUN_BYTES + model.length];
+        Bytes.putLong(segment, 0, pair(version, 1));
+        Bytes.putLong(segment, HEADER_BYTES, pair(MODEL_BUCKET, segment.length));
+        System.arraycopy(model, 0, segment, HEADER_BYTES + RUN_BYTES, model.length);
+        return segment;
     }
 
     private void scatter(byte[][] segments, int[] nodeOf) {

@@ -2,8 +2,8 @@ package io.tidetable.engine.shuffle;
 
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Warmer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -15,19 +15,28 @@ public final class Runs {
 
     private static final int BLOCK = 0, FROM = 1, END = 2, INTS = 3;
 
+    static final byte[] NO_MODEL = {};
+
     private final byte[][] blocks;
+    private final byte[][] models;
     private final List<Block> fetched;
     private final int firstFetched;
     private final boolean spilled;
     private final int[] firstRuns;
     private final int[] places;
 
-    /** @param fetched the last of the blocks, whose records may be on the disk */
-    Runs(byte[][] blocks, List<Block> fetched, List<Inbox.Segment> segments, BitSet partitions) {
+    /**
+     * @param models by block
+     * @param fetched the last of the blocks, whose records may be on the disk
+     */
+    Runs(byte[][] blocks, byte[][] models, List<Block> fetched, List<Inbox.Segment> segments, BitSet partitions) {
         this.blocks = blocks;
+        this.models = models;
         this.fetched = fetched;
         firstFetched = blocks.length - fetched.size();
         spilled = fetched.stream().anyMatch(Block::isSpilled);
+        if (spilled && Arrays.stream(models).anyMatch(model -> model.length > 0))
+            throw new IllegalStateException("a read task's blocks meet spilled ones");
         firstRuns = new int[Outbox.orderedBucket(partitions.length()) + 1];
         for (Inbox.Segment segment : segments) count(segment, partitions);
         for (int bucket = 1; bucket < firstRuns.length; bucket++) firstRuns[bucket] += firstRuns[bucket - 1];
@@ -58,28 +67,42 @@ public final class Runs {
         return first(bucket) == first(bucket + 1);
     }
 
-    /** Adds a bucket's records to a buffer. */
+    /** Adds a bucket's records to a buffer, without their models. */
     public void concatenate(int bucket, Buffer out, Warmer warmer) {
-        concatenate(first(bucket), first(bucket + 1), Integer.MAX_VALUE, out, warmer);
+        concatenate(first(bucket), first(bucket + 1), Integer.MAX_VALUE, false, out, warmer);
     }
 
     /**
      * Adds the runs from {@code first} on to a buffer, up to {@code limit} or until they have enough bytes, and returns the next run.
-     * They are a little of each block, so all are fetched before any is copied.
+     * Each comes behind its model.
      */
     public int concatenate(int first, int limit, int enoughBytes, Buffer out, Warmer warmer) {
+        return concatenate(first, limit, enoughBytes, true, out, warmer);
+    }
+
+    /** Adds a run's model to a buffer, unless that has it as its last already. Returns the last from then on. */
+    @SuppressWarnings("ReferenceEquality")
+    byte[] addModel(int run, byte[] last, Buffer out) {
+        byte[] model = models[blockOf(run)];
+        if (model == last || model == NO_MODEL) return last;
+        out.add(model, 0, model.length);
+        return model;
+    }
+
+    /** The runs are a little of each block, so all are fetched before any is copied. */
+    private int concatenate(int first, int limit, int enoughBytes, boolean withModels, Buffer out, Warmer warmer) {
         int bytes = 0;
         int next = first;
         for (; next < limit && bytes < enoughBytes; next++) bytes = Math.addExact(bytes, end(next) - from(next));
         int warmed = Math.min(MAX_WARMED_BYTES, bytes / Math.max(1, next - first));
         for (int offset = 0; offset < warmed + warmed / 2; offset += Warmer.RANGE_BYTES)
             warmer.load(blocks, places, INTS * first, INTS * next, offset);
-        long to = out.reserve(bytes);
+        out.reserve(bytes);
+        byte[] model = NO_MODEL;
         for (int run = first; run < next; run++) {
-            Memory.write(blocks[blockOf(run)], from(run), to, end(run) - from(run));
-            to += end(run) - from(run);
+            if (withModels) model = addModel(run, model, out);
+            out.add(blocks[blockOf(run)], from(run), end(run) - from(run));
         }
-        out.endAt(to);
         return next;
     }
 

@@ -63,7 +63,9 @@ public final class StreamOrder {
     public void takeInOrder(Runs runs, int first, int limit, Buffer received, Buffer input) {
         startPart(0);
         long at = received.start();
+        byte[] model = Runs.NO_MODEL;
         for (int run = first; run < limit; run++) {
+            model = runs.addModel(run, model, input);
             int task = runs.taskOf(run);
             for (long end = at + runs.end(run) - runs.from(run);
                     at < end;

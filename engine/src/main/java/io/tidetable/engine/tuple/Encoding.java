@@ -64,7 +64,7 @@ final class Encoding {
     }
 
     /** The writer has made room for no more than the field's size. */
-    private static int length(long slot, long mostBytes) {
+    static int length(long slot, long mostBytes) {
         int length = Memory.getInt(slot);
         if (length > mostBytes) throw new MalformedException("a value is longer than its field");
         return length;
