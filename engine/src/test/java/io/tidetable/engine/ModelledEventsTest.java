@@ -63,6 +63,15 @@ class ModelledEventsTest {
         }
     }
 
+    @Test
+    void aStringThatNoEventHasEverGivenIsNotRead() {
+        List<byte[]> events = IntStream.range(0, 200)
+                .mapToObj(i -> Packing.pack("customer-" + i % 7))
+                .toList();
+        Job job = mixing(false, false);
+        assertThat(tablesAfter(job, events, events.size())).isEqualTo(tablesAfter(job, events, TOO_FEW_FOR_A_MODEL));
+    }
+
     private static List<byte[]> alikeWithOutliers(Random random) {
         String start = "https://example.org/a/rather/long/path/".substring(0, random.nextInt(40));
         long first = random.nextLong() >> random.nextInt(Long.SIZE);

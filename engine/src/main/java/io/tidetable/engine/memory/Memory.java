@@ -221,7 +221,6 @@ public final class Memory {
         return (getLong(at) & mask(length, 0)) == 0;
     }
 
-    /** @param length one or more */
     public static boolean equal(long a, long b, int length) {
         if (length > TWO_WORDS) return equalLong(a, b, length);
         long low = (getLong(a) ^ getLong(b)) & mask(length, 0);
@@ -232,6 +231,11 @@ public final class Memory {
     /** The word at that offset, 0 or 8, of a value of under two words that is followed by a byte of 1 and then zeros. */
     static long padded(long at, int length, int offset) {
         return (getLong(at + offset) & mask(length, offset)) | mask(length, offset + PAD_DISTANCE);
+    }
+
+    /** A mask of a word's first bytes. */
+    public static long firstBytes(int count) {
+        return mask(count, 0);
     }
 
     /** The word at that offset of a run of ones, which is up to two words long and followed by zeros. */

@@ -4,7 +4,10 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What a sample of records has in common, from which a {@link Model} is made. A wrong guess costs only bytes. */
 public final class Likeness {
@@ -17,12 +20,15 @@ public final class Likeness {
     /** The least that a model must save on each record. Less would not pay for the time that it takes. */
     private static final int MIN_SAVED_BYTES = 4;
 
+    /** Enough of a run to tell whether a word holds all that follows its start. */
+    private static final int KEPT_BYTES = Differences.MAX_START_BYTES + Long.BYTES + 1;
+
     private final Shape shape;
 
     // By field.
     private final long[] least;
     private final long[] most;
-    private final byte[][] starts;
+    private final List<List<byte[]>> runs;
 
     private int records;
 
@@ -33,18 +39,19 @@ public final class Likeness {
         this.shape = shape;
         least = new long[shape.width()];
         most = new long[shape.width()];
-        starts = new byte[shape.width()][];
+        runs = Stream.<List<byte[]>>generate(ArrayList::new).limit(shape.width()).toList();
     }
 
     public void clear() {
         records = 0;
         numberBytes = 0;
+        runs.forEach(List::clear);
     }
 
     public void add(Slots record) {
         for (int field = 0; field < shape.width(); field++) {
             int slot = shape.slot(field);
-            if (shape.isRun(field)) addRun(field, record.address(slot), record.length(slot));
+            if (shape.isRun(field)) runs.get(field).add(Memory.read(record.address(slot), Math.min(record.length(slot), KEPT_BYTES)));
             else addNumber(field, record.number(slot));
         }
         records++;
@@ -54,12 +61,8 @@ public final class Likeness {
     public boolean encode(Buffer out) {
         long savedBytes = numberBytes / records;
         for (int field = 0; field < shape.width(); field++) {
-            if (shape.isRun(field)) {
-                Model.addRun(starts[field], out);
-                savedBytes += starts[field].length;
-            } else {
-                savedBytes -= encodeRange(least[field], most[field], out);
-            }
+            if (shape.isRun(field)) savedBytes += encodeRuns(runs.get(field), out);
+            else savedBytes -= encodeRange(least[field], most[field], out);
         }
         return savedBytes >= MIN_SAVED_BYTES;
     }
@@ -84,14 +87,27 @@ public final class Likeness {
         numberBytes += shape.type(field) == FieldType.DOUBLE ? Double.BYTES : Math.ceilDiv(bits(Packed.zigzag(value) | 1), 7);
     }
 
-    private void addRun(int field, long run, int length) {
-        if (records == 0) {
-            starts[field] = Memory.read(run, Math.min(length, Differences.MAX_START_BYTES));
-            return;
+    /** Returns how many bytes it saves on a usual record. */
+    private static int encodeRuns(List<byte[]> runs, Buffer out) {
+        byte[] first = runs.getFirst();
+        int start = Math.min(first.length, Differences.MAX_START_BYTES);
+        for (byte[] run : runs) {
+            int shared = Arrays.mismatch(first, run);
+            if (shared >= 0) start = Math.min(start, shared);
         }
-        byte[] start = starts[field];
-        int shared = 0;
-        while (shared < Math.min(length, start.length) && Memory.getByte(run + shared) == start[shared]) shared++;
-        if (shared < start.length) starts[field] = Arrays.copyOf(start, shared);
+        int ones = 0;
+        int zeros = 0;
+        int shortBytes = 0;
+        for (byte[] run : runs) {
+            if (run.length - start > Long.BYTES) continue;
+            shortBytes += run.length - start;
+            for (int at = start; at < run.length; at++) {
+                ones |= run[at];
+                zeros |= ~run[at];
+            }
+        }
+        int varying = ones & zeros & 0xff;
+        Model.addRun(first, start, varying, ones & ~varying, out);
+        return start + shortBytes * (Byte.SIZE - Integer.bitCount(varying)) / Byte.SIZE / runs.size();
     }
 }

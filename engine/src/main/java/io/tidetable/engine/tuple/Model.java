@@ -8,12 +8,12 @@ import io.tidetable.wire.Packed;
 import java.lang.foreign.MemorySegment;
 
 /**
- * What many records of one shape have in common: the start of each run of bytes, and the range of each number. A record then travels as
+ * What many records of one shape have in common: the start of each run of bytes, the bits that vary after it, and the range of each number. A record then travels as
  * its {@link Differences} from the model, which for short keys and times is half of its packed form. A model is never stored.
  *
  * <pre>
  * for a number:  the bytes that its excess takes: byte | the least value: zigzag varint
- * for a run:     the length of its start: byte | that start
+ * for a run:     the length of its start: byte | that start | the bits that vary in the bytes after it: byte | the other bits: byte
  * </pre>
  */
 public final class Model {
@@ -44,9 +44,10 @@ public final class Model {
         out.addVarint(Packed.zigzag(least));
     }
 
-    static void addRun(byte[] start, Buffer out) {
-        out.addSmall(start.length);
-        out.add(start, 0, start.length);
+    static void addRun(byte[] run, int startBytes, int varying, int fixed, Buffer out) {
+        out.addSmall(startBytes);
+        out.add(run, 0, startBytes);
+        out.add(new byte[] {(byte) varying, (byte) fixed}, 0, VaryingBits.HEADER_BYTES);
     }
 
     /** Takes on an encoded model, and returns the address after it. */
@@ -55,9 +56,9 @@ public final class Model {
         for (int field = 0; field < shape.width(); field++) {
             long place = address + Differences.placeOf(field);
             int size = Memory.getByte(at++);
-            if (shape.isRun(field)) Differences.setStart(place, at, size);
+            if (shape.isRun(field)) Differences.setStart(place, at, size, at + size);
             else Differences.setRange(place, Packed.unzigzag(Varints.get(at)), size);
-            at = shape.isRun(field) ? at + size : Varints.after(at);
+            at = shape.isRun(field) ? at + size + VaryingBits.HEADER_BYTES : Varints.after(at);
         }
         return at;
     }

@@ -58,7 +58,7 @@ final class VaryingBits {
         return (length + Long.BYTES - 1L) & -Long.BYTES;
     }
 
-    private static long repeated(long address) {
+    static long repeated(long address) {
         return Byte.toUnsignedLong(Memory.getByte(address)) * EVERY_BYTE;
     }
 }
