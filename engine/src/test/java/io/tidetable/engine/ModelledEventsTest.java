@@ -98,7 +98,8 @@ class ModelledEventsTest {
     private static List<Map<String, List<Object>>> tablesAfter(Job job, List<byte[]> events, int batchEvents) {
         try (Rig rig = new Rig(job, 5, 2)) {
             for (int from = 0; from < events.size(); from += batchEvents)
-                rig.sendBatch("events", Packing.batch(events.subList(from, Math.min(events.size(), from + batchEvents))));
+                rig.sendBatch(
+                        "events", Packing.batch(events.subList(from, Math.min(events.size(), from + batchEvents))));
             long epoch = rig.commit();
             rig.recoverAll();
             return List.of(rig.scan("keys", epoch), rig.scan("texts", epoch));
@@ -135,7 +136,10 @@ class ModelledEventsTest {
             if (!foldsTwice) return;
             folded.filter(event -> event.length(text) > 0)
                     .keyBy(text)
-                    .fold("by_text", texts, (event, row, _) -> row.set(byText, 31 * row.get(byText) + event.get(number)));
+                    .fold(
+                            "by_text",
+                            texts,
+                            (event, row, _) -> row.set(byText, 31 * row.get(byText) + event.get(number)));
         };
     }
 }

@@ -8,10 +8,10 @@ import io.tidetable.engine.memory.Space;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.shuffle.HotKeys;
+import io.tidetable.engine.shuffle.Models;
 import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.tuple.Columns;
 import io.tidetable.engine.tuple.FieldLoop;
-import io.tidetable.engine.shuffle.Models;
 import io.tidetable.engine.tuple.Model;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
@@ -190,7 +190,8 @@ public final class RecordBatch {
         FieldLoop decoding = stage(from).input().decoding();
         int differencesTag = Models.differencesTag(id, stages.length);
         int modelTag = Models.modelTag(id, stages.length);
-        if (models[id] == null && Varints.getSmall(at) == modelTag) models[id] = new Model(stage(from).input());
+        if (models[id] == null && Varints.getSmall(at) == modelTag)
+            models[id] = new Model(stage(from).input());
         Model model = models[id];
         if (model != null) model.startReading(joined, ProbeBatch.SIZE - from);
         long stride = views[id].slotBytes;

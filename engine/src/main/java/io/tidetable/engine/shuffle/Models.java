@@ -93,7 +93,8 @@ public final class Models {
     Model sample(int id, Slots record) {
         if (id == Plan.DEAD_LETTER_STAGE || (stage != NONE && id != stage)) return null;
         Likeness likeness = likenesses[id];
-        if (likeness == null) likenesses[id] = likeness = new Likeness(plan.stages().get(id).input());
+        if (likeness == null)
+            likenesses[id] = likeness = new Likeness(plan.stages().get(id).input());
         if (stage == NONE) likeness.clear();
         stage = id;
         likeness.add(record);
@@ -107,7 +108,8 @@ public final class Models {
         int start = packed.size();
         if (!likeness.encode(packed)) return;
         Model model = models[stage];
-        if (model == null) models[stage] = model = new Model(plan.stages().get(stage).input());
+        if (model == null)
+            models[stage] = model = new Model(plan.stages().get(stage).input());
         model.decode(packed.start() + start);
         chosen = model;
     }

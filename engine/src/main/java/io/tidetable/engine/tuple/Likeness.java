@@ -39,7 +39,9 @@ public final class Likeness {
         this.shape = shape;
         least = new long[shape.width()];
         most = new long[shape.width()];
-        runs = Stream.<List<byte[]>>generate(ArrayList::new).limit(shape.width()).toList();
+        runs = Stream.<List<byte[]>>generate(ArrayList::new)
+                .limit(shape.width())
+                .toList();
     }
 
     public void clear() {
@@ -51,7 +53,8 @@ public final class Likeness {
     public void add(Slots record) {
         for (int field = 0; field < shape.width(); field++) {
             int slot = shape.slot(field);
-            if (shape.isRun(field)) runs.get(field).add(Memory.read(record.address(slot), Math.min(record.length(slot), KEPT_BYTES)));
+            if (shape.isRun(field))
+                runs.get(field).add(Memory.read(record.address(slot), Math.min(record.length(slot), KEPT_BYTES)));
             else addNumber(field, record.number(slot));
         }
         records++;
@@ -84,7 +87,8 @@ public final class Likeness {
     private void addNumber(int field, long value) {
         least[field] = records == 0 ? value : Math.min(least[field], value);
         most[field] = records == 0 ? value : Math.max(most[field], value);
-        numberBytes += shape.type(field) == FieldType.DOUBLE ? Double.BYTES : Math.ceilDiv(bits(Packed.zigzag(value) | 1), 7);
+        numberBytes +=
+                shape.type(field) == FieldType.DOUBLE ? Double.BYTES : Math.ceilDiv(bits(Packed.zigzag(value) | 1), 7);
     }
 
     /** Returns how many bytes it saves on a usual record. */

@@ -12,11 +12,14 @@ public final class DeclaredNames {
 
     /** As the running job needs them: each successor is a field that it declares. */
     public static SourceNames of(Catalog catalog, String source) {
+        SourceNames stored = stored(catalog, source);
+        // Each batch asks, and most sources have only ever had the names that they have now.
+        if (stored.former().isEmpty() && DroppedFields.of(catalog, source).isEmpty()) return stored;
         Set<String> declared = catalog.sources().get(catalog.sourceIndex(source)).fields().stream()
                 .map(Catalog.Field::name)
                 .collect(Collectors.toCollection(HashSet::new));
         declared.removeAll(DroppedFields.of(catalog, source));
-        SourceNames answered = stored(catalog, source).resolved(declared);
+        SourceNames answered = stored.resolved(declared);
         return answered.with(InferredRenames.of(catalog, source).stream()
                 .filter(pair -> answered.about(pair.name()).isEmpty()
                         && !answered.optional().contains(pair.successor()))
