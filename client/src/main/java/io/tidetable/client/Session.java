@@ -132,7 +132,7 @@ public interface Session {
 
     /**
      * The same session, for a server whose callers keep no token and may use other servers too. Such a server must wait for
-     * {@link Tidetable#whenEverywhere} before it passes a read on, and only then does the read count for the session. That seldom
+     * {@link Tidetable#whenRevealed} before it passes a read on, and only then does the read count for the session. That seldom
      * takes time, since reads through this object get a new epoch only when all servers may pass it on.
      * A sync through this object covers its own job alone.
      */

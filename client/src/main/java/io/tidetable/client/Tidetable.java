@@ -85,6 +85,9 @@ public interface Tidetable extends Operator {
      */
     CompletableFuture<Void> whenEverywhere(long epoch);
 
+    /** As {@link #whenEverywhere}, for the reads of {@link Session#forPool} alone. One silent node does not hold it up. */
+    CompletableFuture<Void> whenRevealed(long epoch);
+
     /** The newest map that this client has seen, with the catalog. */
     Reply.ClusterMap map();
 

@@ -125,6 +125,8 @@ public final class Node {
             case ToMember.Barred barred -> {
                 if (barred.incarnation() == incarnation) context.host().halt(barred.reason());
             }
+            case ToMember.AskToVouch request -> lease.vouchFor(from, request);
+            case ToMember.Vouch vouch -> lease.witnesses().vouched(vouch);
             case ToMember.Reveal reveal -> {
                 lease.announced(from, reveal);
                 Roles member = roles;

@@ -76,7 +76,14 @@ final class Roles {
         roles = List.of(rows, reading, log, epochs, upkeep, probes, heartbeats);
         var ownReads = new OwnReads(context, reading.reads, log.logs, log.copies, log.hidden);
         router = new RequestRouter(
-                context, reading.reads, ownReads, reading.hotRowCache, reading.scans, log.updates, epochs.ingest);
+                context,
+                lease,
+                reading.reads,
+                ownReads,
+                reading.hotRowCache,
+                reading.scans,
+                log.updates,
+                epochs.ingest);
         context.every(BEAT, () -> roles.forEach(role -> context.host().continueWith(role::beat)));
     }
 

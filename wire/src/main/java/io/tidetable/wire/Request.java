@@ -298,9 +298,19 @@ public sealed interface Request {
     /**
      * Answered by {@link Reply.AtEpoch} with the newest epoch that has spread, once that is at least the given one. From the
      * moment that the answer names, no node can give an earlier epoch as current.
+     *
+     * @param pooled whether that need hold only for pooled reads. One silent node then does not hold up the answer.
      */
     @Tag(0xb4f3)
-    record AwaitEpoch(long id, long epoch, int waitMillis) implements Request {}
+    record AwaitEpoch(
+            long id,
+            long epoch,
+            int waitMillis,
+            @Since(Format.V8) boolean pooled) implements Request {
+        public AwaitEpoch(long id, long epoch, int waitMillis) {
+            this(id, epoch, waitMillis, false);
+        }
+    }
 
     /**
      * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.

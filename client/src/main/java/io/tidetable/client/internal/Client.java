@@ -205,6 +205,11 @@ public final class Client implements Tidetable {
     }
 
     @Override
+    public CompletableFuture<Void> whenRevealed(long epoch) {
+        return readLists.reveals().await(epoch).copy();
+    }
+
+    @Override
     public Reply.ClusterMap map() {
         return dispatcher.view().topology().map();
     }

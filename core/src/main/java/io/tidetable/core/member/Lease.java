@@ -11,7 +11,10 @@ public final class Lease {
     public static final Duration LENGTH = Duration.ofSeconds(1);
 
     private final Context context;
+    private final Witnesses witnesses;
+    private final Vouches vouches;
     private final Spread spread;
+    private final boolean alone;
     private volatile long untilNanos;
     private long closedTimestampNanos;
     private long freshNanos;
@@ -19,7 +22,10 @@ public final class Lease {
 
     public Lease(Context context) {
         this.context = context;
-        spread = new Spread(context);
+        witnesses = new Witnesses(context);
+        vouches = new Vouches(context);
+        spread = new Spread(context, witnesses, vouches);
+        alone = context.ports().controlLog().hasOneNode();
         untilNanos = context.now();
         closedTimestampNanos = never(context.now());
         freshNanos = closedTimestampNanos;
@@ -34,6 +40,7 @@ public final class Lease {
         untilNanos = Math.max(untilNanos, lease.untilNanos());
         directoryVersion = Math.max(directoryVersion, lease.directoryVersion());
         spread.renewed(controller, lease);
+        witnesses.askAllIfLapsed();
         if (lease.epoch() > context.state().committed()) return;
         closedTimestampNanos = Math.max(closedTimestampNanos, lease.closedTimestampNanos());
         freshNanos = Math.max(freshNanos, lease.freshNanos());
@@ -48,17 +55,31 @@ public final class Lease {
         return spread;
     }
 
+    public Witnesses witnesses() {
+        return witnesses;
+    }
+
+    public void vouchFor(Peer asker, ToMember.AskToVouch request) {
+        vouches.give(asker, request, spread.notableVersion(), readLeaseUntilNanos());
+    }
+
     /** P7: writes need it. Any thread. */
     public boolean held() {
         return context.now() < untilNanos;
     }
 
-    /**
-     * P4: whether nothing can have been acknowledged that rests on a decision which this node has missed. The controller holds
-     * such things back for that long. It is only the first part of a lease, since a failover has to wait it out. Any thread.
-     */
+    /** R16: whether this node knows every decision that has spread fully. It is only the first part of a lease, since a deploy may have to wait it out. Any thread. */
     public boolean holdsReadLease() {
         return context.now() < readLeaseUntilNanos();
+    }
+
+    /**
+     * P4: whether this node also knows every decision that has spread nearly, so that nothing can have been acknowledged or revealed
+     * behind its back. Ask before taking a view of the rows. Any thread.
+     */
+    public boolean isWitnessed() {
+        long now = context.now();
+        return now < readLeaseUntilNanos() && (alone || now < witnesses.untilNanos());
     }
 
     /** For how long this node has had no lease, or zero. Any thread. */

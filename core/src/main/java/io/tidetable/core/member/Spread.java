@@ -10,14 +10,60 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R16: how far every node is known to have followed the decisions. This node confirms each commit and each routing version,
- * and its leases say which version has <em>spread</em>: no node gives rows as current by an earlier one.
+ * R16: how far the other nodes are known to have followed the decisions. This node confirms each commit and each routing version, and
+ * its leases carry two marks. No node gives rows as current by a version before the one that has spread <em>fully</em>. No node that has
+ * {@link Witnesses a witness} does so by a version before the one that has spread <em>nearly</em>, which one silent node does not hold up.
  *
  * <p>Pooled reads are the exception. The controller may name a moment for a commit, until which they get the epoch before. An
- * epoch is <em>revealed</em> once it has spread and that moment has passed. All nodes thus switch at once, and no read waits.
+ * epoch is <em>revealed</em> once it has spread nearly and that moment has passed. All nodes thus switch at once, and no read waits.
  */
 public final class Spread {
     private record Commit(long version, long epoch) {}
+
+    /** One of the two marks. */
+    public final class Mark {
+        /** Those that it has yet to reach, oldest first. */
+        private final Deque<Commit> commits = new ArrayDeque<>();
+
+        private long reachedVersion;
+        private long reachedEpoch;
+        private long revealNanos;
+        private long awaitedVersion;
+
+        public boolean hasSpread(long version) {
+            return version <= reachedVersion;
+        }
+
+        /** The newest epoch that has spread so far. */
+        public long epoch() {
+            return reachedEpoch;
+        }
+
+        /** P4: after this long, pooled reads get no earlier epoch than that either. */
+        public long revealedInNanos() {
+            return reachedEpoch == 0 ? 0 : Math.max(0, revealNanos - context.now());
+        }
+
+        /** Somebody waits for the present state to spread, so the controller is to say so at once, and not with the next lease. */
+        public void hurry() {
+            if (notableVersion <= Math.max(awaitedVersion, reachedVersion)) return;
+            awaitedVersion = notableVersion;
+            if (!untold) context.host().execute(Spread.this::tell);
+            untold = true;
+        }
+
+        private long awaited() {
+            return hasSpread(awaitedVersion) ? 0 : awaitedVersion;
+        }
+
+        private void reach(long version, long newestRevealNanos) {
+            reachedVersion = Math.max(reachedVersion, version);
+            while (!commits.isEmpty() && commits.getFirst().version <= version) {
+                reachedEpoch = commits.removeFirst().epoch;
+                revealNanos = newestRevealNanos;
+            }
+        }
+    }
 
     /**
      * @param version of the commit
@@ -28,13 +74,10 @@ public final class Spread {
 
     private final Context context;
     private final ClusterState state;
-
-    /** Those that have not spread yet, oldest first. */
-    private final Deque<Commit> commits = new ArrayDeque<>();
-
-    private long spreadVersion;
-    private long spreadEpoch;
-    private long revealNanos;
+    private final Witnesses witnesses;
+    private final Vouches vouches;
+    private final Mark fully = new Mark();
+    private final Mark nearly = new Mark();
     private @Nullable ControllerClock clock;
 
     private @Nullable Hidden hidden;
@@ -43,47 +86,78 @@ public final class Spread {
     private long commitVersion;
     private long lastRemoved;
     private long removalVersion;
+    private long followedVersion;
+    private long takeovers;
 
-    /** That of the last commit or routing version.  */
+    /** That of the last removal before the present controller's takeover. That controller knows whom it has removed itself. */
+    private long inheritedRemovalVersion;
+
+    /** That of the last commit or routing version. */
     private long notableVersion;
 
-    private long awaitedVersion;
     private boolean untold;
 
-    Spread(Context context) {
+    Spread(Context context, Witnesses witnesses, Vouches vouches) {
         this.context = context;
+        this.witnesses = witnesses;
+        this.vouches = vouches;
         state = context.state();
+    }
+
+    public Mark fully() {
+        return fully;
+    }
+
+    public Mark nearly() {
+        return nearly;
+    }
+
+    long notableVersion() {
+        return notableVersion;
     }
 
     /** Call first after each change of the state. */
     public void follow() {
+        followRemovals();
         if (routingVersion == state.routingVersion() && epoch == state.wholeEpoch()) return;
         if (epoch != state.wholeEpoch()) {
             commitVersion = state.version();
-            commits.add(new Commit(commitVersion, state.wholeEpoch()));
+            var commit = new Commit(commitVersion, state.wholeEpoch());
+            fully.commits.add(commit);
+            nearly.commits.add(commit);
         }
-        if (lastRemoved != state.nodes().lastRemoved()) removalVersion = state.version();
-        lastRemoved = state.nodes().lastRemoved();
         routingVersion = state.routingVersion();
         epoch = state.wholeEpoch();
         notableVersion = state.version();
         untold = true;
     }
 
+    private void followRemovals() {
+        long earlierRemovalVersion = removalVersion;
+        if (lastRemoved != state.nodes().lastRemoved()) removalVersion = state.version();
+        // A state that came whole does not tell which of its removals came before the takeover.
+        if (takeovers != state.takeovers())
+            inheritedRemovalVersion = state.version() == followedVersion + 1 ? earlierRemovalVersion : removalVersion;
+        lastRemoved = state.nodes().lastRemoved();
+        takeovers = state.takeovers();
+        followedVersion = state.version();
+    }
+
     /** Call once readers are served by the new state. */
     public void confirm() {
+        witnesses.caughtUp();
+        tell();
+    }
+
+    private void tell() {
         if (!untold) return;
         untold = false;
         context.tellController(new ToController.Follows(
-                state.version(), hasSpread(awaitedVersion) ? 0 : awaitedVersion, hasSpread(removalVersion)));
-    }
-
-    /** Somebody waits for the present state to spread, so the controller is to say so at once, and not with the next lease. */
-    public void hurry() {
-        if (notableVersion <= Math.max(awaitedVersion, spreadVersion)) return;
-        awaitedVersion = notableVersion;
-        if (!untold) context.host().execute(this::confirm);
-        untold = true;
+                state.version(),
+                fully.awaited(),
+                nearly.awaited(),
+                fully.hasSpread(inheritedRemovalVersion),
+                vouches.running()));
     }
 
     /** Takes the moment for the next record, which is a commit, or a later moment for the last one. */
@@ -115,24 +189,8 @@ public final class Spread {
     void renewed(Peer controller, ToMember.Lease lease) {
         if (clock != null && clock.isOf(controller)) clock.add(lease.clock(), context.now());
         else clock = new ControllerClock(controller, lease.clock(), context.now());
-        spreadVersion = Math.max(spreadVersion, lease.spreadVersion());
-        while (!commits.isEmpty() && commits.getFirst().version <= lease.spreadVersion()) {
-            spreadEpoch = commits.removeFirst().epoch;
-            revealNanos = clock.latest(lease.revealNanos());
-        }
-    }
-
-    public boolean hasSpread(long version) {
-        return version <= spreadVersion;
-    }
-
-    /** The newest epoch that has spread. */
-    public long epoch() {
-        return spreadEpoch;
-    }
-
-    /** P4: after this long, no node gives an earlier epoch than that as current. */
-    public long revealedInNanos() {
-        return spreadEpoch == 0 ? 0 : Math.max(0, revealNanos - context.now());
+        long revealNanos = clock.latest(lease.revealNanos());
+        fully.reach(lease.spreadVersion(), revealNanos);
+        nearly.reach(lease.nearlySpreadVersion(), revealNanos);
     }
 }

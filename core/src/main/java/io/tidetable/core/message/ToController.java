@@ -31,11 +31,17 @@ public sealed interface ToController extends Message {
     /**
      * The sender has acted on all decisions up to that version of the state.
      *
-     * @param awaitedVersion it wants a lease as soon as this version has spread; 0 if nobody waits
-     * @param removalsSpread whether it has been told that the last removal of a member has spread
+     * @param awaitedVersion it wants a lease as soon as this version has spread fully; 0 if nobody waits
+     * @param nearlyAwaitedVersion the same, for a version that need only spread nearly
+     * @param removalsSpread whether it has been told that all removals before this controller's takeover have spread fully
+     * @param vouched its vouches that still run, which may rest on earlier versions
      */
     @Tag(0xd2c2)
-    record Follows(long version, long awaitedVersion, boolean removalsSpread) implements ToController {}
+    record Follows(
+            long version, long awaitedVersion, long nearlyAwaitedVersion, boolean removalsSpread, List<Vouched> vouched)
+            implements ToController {}
+
+    record Vouched(Peer node, long leftNanos) {}
 
     /** R16: the sender has answered pooled reads while the open epoch ran, so more are likely to come while that epoch spreads. */
     @Tag(0x5e3c)

@@ -71,6 +71,7 @@ public sealed interface ToMember extends Message {
      * @param freshNanos the same, counting the input that nodes fetch from outside
      * @param directoryVersion that of the last {@link SenderCopy}
      * @param spreadVersion R16: no node gives rows as current by an earlier version of the state
+     * @param nearlySpreadVersion R16: no node that has a witness does
      * @param revealNanos when the epoch of that version is revealed, on the controller's clock
      */
     @Tag(0x5e3a)
@@ -81,9 +82,22 @@ public sealed interface ToMember extends Message {
             long freshNanos,
             long directoryVersion,
             long spreadVersion,
+            long nearlySpreadVersion,
             long revealNanos,
             ClockReading clock)
             implements ToMember {}
+
+    /** R16: asks another member to be the sender's witness. One that cannot be does not answer. */
+    @Tag(0x7c41)
+    record AskToVouch(long askedNanos) implements ToMember {}
+
+    /**
+     * R16: once the receiver knows that version of the state, it has a witness until {@code lengthNanos} after it asked.
+     *
+     * @param askedNanos as in the request, on the receiver's clock
+     */
+    @Tag(0x7c42)
+    record Vouch(long askedNanos, long version, long lengthNanos) implements ToMember {}
 
     /**
      * @param sentNanos the controller's clock as it sent this

@@ -1,5 +1,6 @@
 package io.tidetable.core.read;
 
+import io.tidetable.core.member.Spread;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
@@ -16,18 +17,19 @@ public final class EpochWaits {
     }
 
     public void await(Request.AwaitEpoch request, Caller caller) {
+        Spread.Mark mark =
+                request.pooled() ? reads.spread().nearly() : reads.spread().fully();
         reads.await(
                 request,
                 caller,
                 request.waitMillis(),
-                () -> reached(request.epoch()),
-                () -> caller.reply(new Reply.AtEpoch(
-                        request.id(), reads.spread().epoch(), reads.spread().revealedInNanos())));
+                () -> reached(mark, request.epoch()),
+                () -> caller.reply(new Reply.AtEpoch(request.id(), mark.epoch(), mark.revealedInNanos())));
     }
 
-    private boolean reached(long epoch) {
-        if (reads.spread().epoch() >= epoch) return true;
-        if (state.wholeEpoch() >= epoch) reads.spread().hurry();
+    private boolean reached(Spread.Mark mark, long epoch) {
+        if (mark.epoch() >= epoch) return true;
+        if (state.wholeEpoch() >= epoch) mark.hurry();
         return false;
     }
 }

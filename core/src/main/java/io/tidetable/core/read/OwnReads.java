@@ -6,7 +6,6 @@ import io.tidetable.core.wal.OwnedLogs;
 import io.tidetable.core.wal.copy.HiddenUpdates;
 import io.tidetable.core.wal.copy.LogCopies;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -18,37 +17,6 @@ import java.util.OptionalLong;
  * row, holds the read back until those of the client's account have committed.
  */
 public final class OwnReads {
-    /** Marks the row stale even if this node regains its lease before the row is copied. */
-    private record MarkingStale(Caller caller) implements Caller {
-        @Override
-        public void reply(Reply reply) {
-            caller.reply(
-                    reply instanceof Reply.Row row
-                            ? new Reply.Row(row.id(), row.epoch(), true, row.catalogVersion(), row.found(), row.row())
-                            : reply);
-        }
-
-        @Override
-        public String account() {
-            return caller.account();
-        }
-
-        @Override
-        public void whenRoom(Runnable answer) {
-            caller.whenRoom(answer);
-        }
-
-        @Override
-        public boolean waits() {
-            return caller.waits();
-        }
-
-        @Override
-        public boolean gone() {
-            return caller.gone();
-        }
-    }
-
     private final Context context;
     private final Reads reads;
     private final OwnedLogs logs;
@@ -63,20 +31,8 @@ public final class OwnReads {
         this.copies = copies;
     }
 
-    /**
-     * A row with no such update is read at once. Without a read lease, another node may own the row by now, and have acknowledged updates
-     * that this one has not seen. The read is then refused, unless it takes a stale answer. Any thread.
-     */
+    /** A row with no such update is read at once. Another node may own the row by now, unless the read has passed the {@link WitnessGate}. Any thread. */
     public void read(Request.Read read, String account, Caller caller) {
-        if (!read.exact() && !takesStale(read) && !reads.holdsReadLease()) caller.reply(Reads.cutOff(read.id()));
-        else readAfterKnownUpdates(read, account, caller);
-    }
-
-    private static boolean takesStale(Request.Read read) {
-        return read.options().updates() == ReadOptions.Updates.OWN_OR_STALE;
-    }
-
-    private void readAfterKnownUpdates(Request.Read read, String account, Caller caller) {
         View newest = reads.view();
         View seen = reads.viewFor(read, read.epoch(), newest);
         int partition = Partitioning.of(read.table(), read.key(), seen.served().length);
@@ -124,14 +80,10 @@ public final class OwnReads {
 
     private void readAsStandby(Request.Read read, int partition, String account, Caller caller) {
         long row = RowUpdate.rowHash(read.table(), read.key());
-        // Without a recent lease, the log may have gone on without this node.
-        boolean current = reads.holdsReadLease();
-        OptionalLong needed =
-                current || takesStale(read) ? copies.epochHolding(partition, account, row) : OptionalLong.empty();
+        OptionalLong needed = copies.epochHolding(partition, account, row);
         if (needed.isPresent())
             reads.readAnyCopy(
-                    atLeast(Math.max(needed.getAsLong(), hidden.epochNeeded(partition, account, row)), read),
-                    current ? caller : new MarkingStale(caller));
+                    atLeast(Math.max(needed.getAsLong(), hidden.epochNeeded(partition, account, row)), read), caller);
         else
             caller.reply(new Reply.Refused(read.id(), Refusal.NOT_OWNER, "this node has no copy of the row's updates"));
     }

@@ -1,5 +1,6 @@
 package io.tidetable.core.read;
 
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Lookups;
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlainReads {
     private final Engine engine;
+    private final Lease lease;
     private final Reads reads;
     private final OwnReads ownReads;
     private final HotRowCache hotRows;
 
-    public PlainReads(Engine engine, Reads reads, OwnReads ownReads, HotRowCache hotRows) {
+    public PlainReads(Engine engine, Lease lease, Reads reads, OwnReads ownReads, HotRowCache hotRows) {
         this.hotRows = hotRows;
         this.engine = engine;
+        this.lease = lease;
         this.reads = reads;
         this.ownReads = ownReads;
     }
@@ -34,10 +37,10 @@ public final class PlainReads {
 
     /** Any thread. */
     public void answer(Lookups batch) {
-        boolean holdsReadLease = reads.holdsReadLease();
+        boolean witnessed = lease.isWitnessed();
         View seen = batch.requests.pooled() ? reads.forPools(reads.view()) : reads.view();
         CommittedEpoch newest = seen.newest();
-        long selected = select(batch, seen, newest.epoch(), holdsReadLease);
+        long selected = select(batch, seen, newest.epoch(), witnessed);
         direct(batch, selected, seen.served(), newest.epoch());
         hotRows.give(batch, selected, seen);
         batch.replies.begin(
@@ -47,7 +50,7 @@ public final class PlainReads {
     }
 
     /** Hashes the keys of the reads that the newest epoch may answer, and returns a bit for each of those reads. */
-    private long select(Lookups batch, View seen, long newest, boolean holdsReadLease) {
+    private long select(Lookups batch, View seen, long newest, boolean witnessed) {
         AskedReads asked = batch.requests;
         int tables = seen.catalog().tables().size();
         long selected = 0;
@@ -58,12 +61,13 @@ public final class PlainReads {
             if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
             // The batch has one stale mark for all its tables.
             if (seen.newest().isUnfinished(table)) continue;
-            if (seen.replaced(table) || (asked.own(read) && !holdsReadLease)) continue;
+            if (seen.replaced(table) || (!witnessed && (asked.pooled() || asked.own(read)))) continue;
             if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
             batch.hashKey(read);
             selected |= 1L << read;
             if (asked.own(read)) own |= 1L << read;
         }
+        if (own != 0) lease.witnesses().keepAsking();
         return selected & ~mayLackOwnUpdates(batch, own, newest, seen.served().length);
     }
 

@@ -67,10 +67,7 @@ public final class Reads {
         replicas.onLevel(this::wakeWaiters);
     }
 
-    /**
-     * P4: whether this node holds a read lease, and so knows that the cluster has acknowledged nothing behind its back. Ask before taking the
-     * {@link #view}, which is then no older than the lease. Any thread.
-     */
+    /** R16: whether this node holds a read lease. Ask before taking the {@link #view}, which is then no older than the lease. Any thread. */
     public boolean holdsReadLease() {
         return lease.holdsReadLease();
     }

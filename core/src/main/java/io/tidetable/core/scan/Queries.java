@@ -82,10 +82,6 @@ public final class Queries {
             case Request.Query.Pinned pinned ->
                 context.host().execute(() -> answerPinned(query, pinned.scan(), caller));
             case Request.Query.Recent recent -> {
-                if (query.needsLease() && !reads.holdsReadLease()) {
-                    caller.reply(Reads.cutOff(query.id()));
-                    return;
-                }
                 View view = reads.view();
                 Optional<CommittedEpoch> epoch =
                         recent.exact() ? view.find(recent.epoch()) : Optional.of(view.newest());

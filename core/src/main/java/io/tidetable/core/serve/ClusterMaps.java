@@ -39,7 +39,7 @@ final class ClusterMaps {
     Reply epoch(Request.GetEpoch request, IntPredicate hasPendingUpdates) {
         // A partition that changes hands may have updates that its new owner has yet to hear of.
         for (int table : request.settledTables())
-            if (!reads.holdsReadLease() || !state.layout().settled() || hasPendingUpdates.test(table))
+            if (!state.layout().settled() || hasPendingUpdates.test(table))
                 return new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "updates may be waiting for an epoch");
         return request.routingVersion() == state.routingVersion()
                         && request.members() == state.participants().size()

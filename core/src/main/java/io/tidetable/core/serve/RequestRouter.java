@@ -3,6 +3,7 @@ package io.tidetable.core.serve;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.ingest.IngestService;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.read.EpochWaits;
 import io.tidetable.core.read.HotRowCache;
@@ -11,6 +12,7 @@ import io.tidetable.core.read.PlainReads;
 import io.tidetable.core.read.Reads;
 import io.tidetable.core.read.StandbyMap;
 import io.tidetable.core.read.View;
+import io.tidetable.core.read.WitnessGate;
 import io.tidetable.core.scan.OutputReads;
 import io.tidetable.core.scan.Queries;
 import io.tidetable.core.scan.Scans;
@@ -43,9 +45,11 @@ public final class RequestRouter {
     private final EpochWaits epochWaits;
     private final KeyTransfers keys;
     private final ClusterMaps maps;
+    private final WitnessGate gate;
 
     public RequestRouter(
             Context context,
+            Lease lease,
             Reads reads,
             OwnReads ownReads,
             HotRowCache hotRowCache,
@@ -55,7 +59,7 @@ public final class RequestRouter {
         this.context = context;
         this.reads = reads;
         this.ownReads = ownReads;
-        plainReads = new PlainReads(context.ports().engine(), reads, ownReads, hotRowCache);
+        plainReads = new PlainReads(context.ports().engine(), lease, reads, ownReads, hotRowCache);
         this.hotRowCache = hotRowCache;
         this.scans = scans;
         queries = new Queries(context, reads, scans);
@@ -67,6 +71,7 @@ public final class RequestRouter {
         maps = new ClusterMaps(context.state(), reads);
         standbys = new StandbyMap(context);
         epochWaits = new EpochWaits(context.state(), reads);
+        gate = new WitnessGate(context, lease, this::route);
     }
 
     public void read(Lookups batch) {
@@ -79,6 +84,10 @@ public final class RequestRouter {
     }
 
     public void handle(Request request, Caller caller) {
+        gate.pass(request, caller);
+    }
+
+    private void route(Request request, Caller caller) {
         boolean holdsReadLease = reads.holdsReadLease();
         View view = reads.view();
         long cluster = switch (request) {

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * The one way by which a caller is told that its update is saved, or how it was judged.
  *
  * <p>R16: a node that has left a replica set may not know it. As the owner or a standby, it would answer an account's reads
- * without the updates of the next term. So a partition's answers are held back until the loss of a replica has {@link Spread spread}.
+ * without the updates of the next term. So a partition's answers are held back until the loss of a replica has {@link Spread spread nearly}.
  * The nodes that stay learn of the term with the log's tail.
  */
 final class Acknowledgements {
     private record Held(long version, Caller caller, Reply answer) {}
 
     private final ClusterState state;
-    private final Spread spread;
+    private final Spread.Mark spread;
     private final @Nullable ReplicaSet[] replicaSets;
 
     /** By partition, the version of the state by which a node had last left its replica set. */
@@ -33,7 +33,7 @@ final class Acknowledgements {
     private long lastLeftVersion;
 
     Acknowledgements(Context context, Spread spread) {
-        this.spread = spread;
+        this.spread = spread.nearly();
         state = context.state();
         replicaSets = new ReplicaSet[state.partitions()];
         leftVersions = new long[state.partitions()];

@@ -26,14 +26,14 @@ record QueryCommand(Connection connection, Listings listings) {
                     .seat(Right.READ)
                     .inJobOf(query.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(open -> whenEverywhere(open.client(), listings.page(open.session(), query)))
+                    .thenCompose(open -> whenRevealed(open.client(), listings.page(open.session(), query)))
                     .thenApply(page -> write(page, out));
         });
     }
 
     /** The caller's next read may come through another node, which must not show an earlier epoch than the page. */
-    static CompletableFuture<Listing> whenEverywhere(Tidetable client, CompletableFuture<Listing> asked) {
-        return asked.thenCompose(page -> client.whenEverywhere(page.epoch()).thenApply(_ -> page));
+    static CompletableFuture<Listing> whenRevealed(Tidetable client, CompletableFuture<Listing> asked) {
+        return asked.thenCompose(page -> client.whenRevealed(page.epoch()).thenApply(_ -> page));
     }
 
     private static Query parse(Command command) {

@@ -168,7 +168,7 @@ final class ReadRun implements Call {
         if (!showsRows) return CompletableFuture.completedFuture(write(rows, out));
         // The caller's next read may come through another node, which knows nothing of this one.
         return Stages.then(
-                client.whenEverywhere(rows.epoch()),
+                client.whenRevealed(rows.epoch()),
                 _ -> work.format(
                         held,
                         () -> new Answer.AtEpoch(client.jobId(), rows.epoch(), rows.sizeBytes(), write(rows, out))));

@@ -56,8 +56,7 @@ record ScanCommand(Connection connection, Listings listings) {
                     .seat(Right.READ)
                     .inJobOf(query.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(
-                            open -> QueryCommand.whenEverywhere(open.client(), listings.page(open.session(), query)))
+                    .thenCompose(open -> QueryCommand.whenRevealed(open.client(), listings.page(open.session(), query)))
                     .thenApply(page -> {
                         if (page.stale() && !takesStale)
                             throw Failure.Kind.STALE.because(

@@ -38,8 +38,8 @@ public final class R16Spread implements Invariant {
 
     @Override
     public void answered(Server server, Request request, Reply reply) {
-        if (request instanceof Request.AwaitEpoch && reply instanceof Reply.AtEpoch at) {
-            spread = Math.max(spread, at.epoch());
+        if (request instanceof Request.AwaitEpoch wait && reply instanceof Reply.AtEpoch at) {
+            if (!wait.pooled()) spread = Math.max(spread, at.epoch());
             coming.add(new Reveal(at.epoch(), world.now() + at.revealedInNanos()));
         }
         Long least = leastAtArrival.remove(request.id());

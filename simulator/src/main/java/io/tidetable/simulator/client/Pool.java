@@ -40,13 +40,14 @@ final class Pool {
 
     private void askAhead() {
         if (!clients.active()) return;
-        connections.call(clients.anyServer(), id -> new Request.AwaitEpoch(id, announced + 1, waitMillis()), answer -> {
-            clients.later(10 * MILLI, this::askAhead);
-            if (!(answer.reply() instanceof Reply.AtEpoch at)) return;
-            announced = at.epoch();
-            read(4);
-            clients.world.timeline.after(at.revealedInNanos(), () -> read(4));
-        });
+        connections.call(
+                clients.anyServer(), id -> new Request.AwaitEpoch(id, announced + 1, waitMillis(), true), answer -> {
+                    clients.later(10 * MILLI, this::askAhead);
+                    if (!(answer.reply() instanceof Reply.AtEpoch at)) return;
+                    announced = at.epoch();
+                    read(4);
+                    clients.world.timeline.after(at.revealedInNanos(), () -> read(4));
+                });
     }
 
     private void read(int keys) {

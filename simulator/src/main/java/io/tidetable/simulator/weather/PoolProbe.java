@@ -36,7 +36,7 @@ final class PoolProbe {
                 .filter(server -> server.awake() && server.ready() && !sick.contains(server))
                 .findFirst()
                 .orElse(access.holderOf(key));
-        access.ask(informant, OPTIONS.account(), new Request.AwaitEpoch(0, announced + 1, 100), reply -> {
+        access.ask(informant, OPTIONS.account(), new Request.AwaitEpoch(0, announced + 1, 100, true), reply -> {
             if (!(reply instanceof Reply.AtEpoch at)) return;
             announced = Math.max(announced, at.epoch());
             world.timeline.after(at.revealedInNanos(), () -> revealed = Math.max(revealed, at.epoch()));

@@ -28,6 +28,7 @@ public final class EpochSpread {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
     private final Dispatcher dispatcher;
+    private final boolean pooled;
     private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
     private volatile long revealed;
     private volatile long wanted;
@@ -37,7 +38,9 @@ public final class EpochSpread {
 
     private boolean asking;
 
-    EpochSpread(Dispatcher dispatcher) {
+    /** @param pooled as in {@link Request.AwaitEpoch} */
+    EpochSpread(Dispatcher dispatcher, boolean pooled) {
+        this.pooled = pooled;
         this.dispatcher = dispatcher;
     }
 
@@ -128,7 +131,7 @@ public final class EpochSpread {
             super(
                     EpochSpread.this.dispatcher,
                     Reply.AtEpoch.class,
-                    id -> new Request.AwaitEpoch(id, epoch, (int) patience().toMillis()));
+                    id -> new Request.AwaitEpoch(id, epoch, (int) patience().toMillis(), pooled));
             this.epoch = epoch;
         }
 

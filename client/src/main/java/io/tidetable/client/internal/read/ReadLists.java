@@ -22,6 +22,7 @@ public final class ReadLists {
     private final Dispatcher dispatcher;
     private final EpochSpread spread;
     private final EpochTicks ticks;
+    private final EpochSpread reveals;
     private final Executor sender;
     private final Runnable sendAll = this::sendAll;
     private final Queue<OwnerList> unsent = new ArrayDeque<>();
@@ -34,8 +35,9 @@ public final class ReadLists {
 
     public ReadLists(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
-        spread = new EpochSpread(dispatcher);
         ticks = new EpochTicks(dispatcher);
+        spread = new EpochSpread(dispatcher, false);
+        reveals = new EpochSpread(dispatcher, true);
         HomeNode home = dispatcher.options().home();
         sender = Objects.requireNonNullElse(home == null ? null : home.whenIdle(), dispatcher.loop());
     }
@@ -50,6 +52,11 @@ public final class ReadLists {
 
     public EpochTicks ticks() {
         return ticks;
+    }
+
+    /** The same for pooled reads alone. */
+    public EpochSpread reveals() {
+        return reveals;
     }
 
     /** Never answers the read before it returns. */

@@ -65,7 +65,7 @@ final class CallsInJob {
 
     /** Moves the session to that epoch. A pool's session moves only once the epoch is revealed, or all its reads would wait for that. */
     private CompletableFuture<Void> observe(long epoch) {
-        CompletableFuture<Void> revealed = options.pooled() ? lists.spread().await(epoch) : MOVED;
+        CompletableFuture<Void> revealed = options.pooled() ? lists.reveals().await(epoch) : MOVED;
         if (!revealed.isDone()) return revealed.thenRun(() -> state.onRead(epoch));
         state.onRead(epoch);
         return MOVED;

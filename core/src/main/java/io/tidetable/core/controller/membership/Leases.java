@@ -26,8 +26,29 @@ public final class Leases {
     private final RevealTimes reveals;
     private final ReadLeases reads;
 
-    /** The members at which somebody waits for that version to spread. */
-    private final Map<Peer, Long> waiting = new LinkedHashMap<>();
+    private final Waiters fully = new Waiters();
+    private final Waiters nearly = new Waiters();
+
+    /** The members at which somebody waits for a version to reach one of the two marks. */
+    private final class Waiters {
+        private final Map<Peer, Long> awaited = new LinkedHashMap<>();
+        private long announcedVersion;
+
+        /** @param version 0 if nobody waits */
+        void add(Peer member, long version, long reachedVersion) {
+            if (version > reachedVersion) awaited.put(member, version);
+            else if (version > 0) renew(member);
+        }
+
+        /** Each of them is told, since it may wait for earlier versions too. */
+        void announce(long reachedVersion) {
+            if (reachedVersion <= announcedVersion) return;
+            announcedVersion = reachedVersion;
+            long majority = leadConfirmedNanos();
+            awaited.keySet().forEach(member -> grant(member, majority));
+            awaited.values().removeIf(version -> version <= reachedVersion);
+        }
+    }
 
     public Leases(LeaderContext context, HeartbeatTracker tracker, Freshness freshness) {
         this.context = context;
@@ -47,14 +68,13 @@ public final class Leases {
 
     public void follows(Peer member, ToController.Follows follows) {
         reads.confirmed(member, follows);
-        if (follows.awaitedVersion() > reads.spreadVersion()) waiting.put(member, follows.awaitedVersion());
-        else if (follows.awaitedVersion() > 0) renew(member);
+        fully.add(member, follows.awaitedVersion(), reads.spreadVersion());
+        nearly.add(member, follows.nearlyAwaitedVersion(), reads.nearlySpreadVersion());
     }
 
     private void announce() {
-        long majority = leadConfirmedNanos();
-        waiting.keySet().forEach(member -> grant(member, majority));
-        waiting.values().removeIf(version -> version <= reads.spreadVersion());
+        fully.announce(reads.spreadVersion());
+        nearly.announce(reads.nearlySpreadVersion());
     }
 
     /** False only for a member that this controller has admitted, and has not heard yet. */
@@ -101,6 +121,7 @@ public final class Leases {
                         freshness.freshNanos() + toMemberClock,
                         freshness.directoryVersion(),
                         reads.spreadVersion(),
+                        reads.nearlySpreadVersion(),
                         reads.revealNanos(),
                         new ToMember.ClockReading(context.now(), toMemberClock)));
     }

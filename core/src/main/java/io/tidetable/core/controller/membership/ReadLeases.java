@@ -15,17 +15,26 @@ import java.util.function.Predicate;
 
 /**
  * R16: works out which decisions no node can contradict any more. A lease follows the decisions on the same link, so a node
- * that renews its lease knows of all that came before. A version of the state has therefore <em>spread</em> once every node,
+ * that renews its lease knows of all that came before. A version of the state has therefore spread <em>fully</em> once every node,
  * member or not, has confirmed it or has lost the read lease that it held then. How a node left makes no difference: a
  * firewall refuses connections just as the machine of a dead process does. See journal/commit-before-the-lease-ends.md.
+ *
+ * <p>A version has spread <em>nearly</em> once that holds for all nodes but one, and the vouches for that one have ended. Each of its
+ * witnesses then knows the version, and vouches only for a node that knows it too. See journal/witnesses.md.
  */
 public final class ReadLeases {
-    /** @param untilNanos for each node that has yet to confirm the version, when its earlier read leases end */
-    private record Notice(long version, Map<Peer, Long> untilNanos, Runnable then) {}
+    /**
+     * @param untilNanos for each node that has yet to confirm the version, until when it may contradict the version
+     * @param nearly whether the last of those nodes is waited for only while it has a witness
+     */
+    private record Notice(long version, Map<Peer, Long> untilNanos, boolean nearly, Runnable then) {}
 
     private static final class Holder {
         long untilNanos;
         long confirmedVersion;
+
+        /** When the last vouch for it ends, of those that their witnesses have listed. */
+        long vouchedUntilNanos;
 
         /** The version since which it has no rows to give. Once it knows that, it can contradict no epoch and no update. */
         long rowlessVersion = Long.MAX_VALUE;
@@ -48,12 +57,13 @@ public final class ReadLeases {
     private long followedVersion;
     private long notableVersion;
     private long spreadVersion;
+    private long nearlySpreadVersion;
     private long revealNanos;
 
     /**
      * Make it before this controller's first decision.
      *
-     * @param spread runs when the {@link #spreadVersion} has risen
+     * @param spread runs when the {@link #spreadVersion} or the {@link #nearlySpreadVersion} has risen
      */
     ReadLeases(LeaderContext context, RevealTimes reveals, Runnable spread) {
         this.context = context;
@@ -68,7 +78,7 @@ public final class ReadLeases {
 
     /** Call after each decision, before it is sent to the members. If it is a commit, they learn when its epoch will be revealed. */
     public void announceReveal() {
-        if (epoch != state.wholeEpoch()) reveals.committed(spreadVersion < notableVersion);
+        if (epoch != state.wholeEpoch()) reveals.committed(nearlySpreadVersion < notableVersion);
     }
 
     /** Call after each decision, once it has been sent to the members. They confirm each commit and each routing version. */
@@ -88,9 +98,15 @@ public final class ReadLeases {
         notableVersion = version;
         long decidedNanos = context.now();
         RevealTimes.Moment moment = reveals.newest();
-        await(version, holder -> holder.confirmedVersion < holder.rowlessVersion, () -> {
+        Predicate<Holder> mayGiveRows = holder -> holder.confirmedVersion < holder.rowlessVersion;
+        // The only node of a server has no witness.
+        await(version, mayGiveRows, !context.ports().controlLog().hasOneNode(), () -> {
             reveals.spreadIn(context.now() - decidedNanos);
-            if (version > spreadVersion) revealNanos = moment.settle();
+            if (version > nearlySpreadVersion) revealNanos = moment.settle();
+            nearlySpreadVersion = Math.max(nearlySpreadVersion, version);
+            spread.run();
+        });
+        await(version, mayGiveRows, false, () -> {
             spreadVersion = Math.max(spreadVersion, version);
             spread.run();
         });
@@ -98,15 +114,15 @@ public final class ReadLeases {
 
     /** Runs the task once every node, with rows or without, knows of the present routing version or holds no earlier read lease. */
     public void whenKnownToAll(Runnable then) {
-        await(reroutedVersion, _ -> true, then);
+        await(reroutedVersion, _ -> true, false, then);
     }
 
-    private void await(long version, Predicate<Holder> concerned, Runnable then) {
+    private void await(long version, Predicate<Holder> concerned, boolean nearly, Runnable then) {
         Map<Peer, Long> until = new HashMap<>();
         holders.forEach((node, holder) -> {
             if (holder.confirmedVersion < version && concerned.test(holder)) until.put(node, holder.untilNanos);
         });
-        notices.add(new Notice(version, until, then));
+        notices.add(new Notice(version, until, nearly, then));
         poll();
     }
 
@@ -119,6 +135,7 @@ public final class ReadLeases {
         return holders.computeIfAbsent(node, _ -> {
             var holder = new Holder();
             holder.untilNanos = context.now();
+            holder.vouchedUntilNanos = context.now();
             return holder;
         });
     }
@@ -126,6 +143,11 @@ public final class ReadLeases {
     void confirmed(Peer member, ToController.Follows follows) {
         if (follows.version() < firstVersion) return;
         holder(member).confirmedVersion = follows.version();
+        for (ToController.Vouched vouched : follows.vouched()) {
+            Holder asker = holders.get(vouched.node());
+            if (asker != null)
+                asker.vouchedUntilNanos = Math.max(asker.vouchedUntilNanos, context.now() + vouched.leftNanos());
+        }
         for (Notice notice : notices) if (notice.version <= follows.version()) notice.untilNanos.remove(member);
         if (follows.removalsSpread() && holders.remove(REMOVED_EARLIER) != null)
             notices.forEach(notice -> notice.untilNanos.remove(REMOVED_EARLIER));
@@ -145,7 +167,15 @@ public final class ReadLeases {
         endNotices();
     }
 
+    /** Every other node has listed its vouches, or has lost the lease that bounded them. The nodes removed earlier may be many, and vouch for each other. */
+    private void shortenForLastNode(Notice notice) {
+        if (!notice.nearly || notice.untilNanos.size() != 1 || notice.untilNanos.containsKey(REMOVED_EARLIER)) return;
+        notice.untilNanos.replaceAll((node, until) -> Math.min(until, holder(node).vouchedUntilNanos));
+        notice.untilNanos.values().removeIf(until -> until <= context.now());
+    }
+
     private void endNotices() {
+        notices.forEach(this::shortenForLastNode);
         List<Notice> over =
                 notices.stream().filter(notice -> notice.untilNanos.isEmpty()).toList();
         notices.removeIf(notice -> notice.untilNanos.isEmpty());
@@ -154,17 +184,26 @@ public final class ReadLeases {
 
     /** No node gives rows as current by an earlier version of the state than this. */
     long spreadVersion() {
-        // The versions since the last commit or routing version change nothing that a reader could see.
-        return spreadVersion == notableVersion ? followedVersion : spreadVersion;
+        return withLaterVersions(spreadVersion);
     }
 
-    /** Until this moment, pooled reads may get the epoch before that of the {@link #spreadVersion}. */
+    /** No node that has a witness does. */
+    long nearlySpreadVersion() {
+        return withLaterVersions(nearlySpreadVersion);
+    }
+
+    /** The versions since the last commit or routing version change nothing that a reader could see. */
+    private long withLaterVersions(long version) {
+        return version == notableVersion ? followedVersion : version;
+    }
+
+    /** Until this moment, pooled reads may get the epoch before that of the {@link #nearlySpreadVersion}. */
     long revealNanos() {
         return revealNanos;
     }
 
-    /** Whether no node gives rows as current by an earlier routing version. */
+    /** Whether no node that has a witness gives rows as current by an earlier routing version. */
     public boolean routingHasSpread() {
-        return spreadVersion >= reroutedVersion;
+        return nearlySpreadVersion >= reroutedVersion;
     }
 }
