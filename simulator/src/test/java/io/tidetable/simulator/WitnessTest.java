@@ -124,12 +124,20 @@ class WitnessTest extends AccountScript {
         assertNoReadLacksTheUpdate();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 150})
-    void twoNodesThatVouchForEachOther(int millisByWhichTheWitnessGoesFirst) {
+    @Test
+    void twoNodesThatVouchForEachOther() {
+        removeAlive(former, neighbour);
+
+        saveAnUpdate();
+
+        assertNoReadLacksTheUpdate();
+    }
+
+    @Test
+    void aWitnessThatLosesItsReadLeaseFirst() {
         world.network.cut(leader(), neighbour);
         world.network.cut(neighbour, leader());
-        world.timeline.runFor(millisByWhichTheWitnessGoesFirst * MILLI);
+        world.timeline.runFor(150 * MILLI);
         removeAlive(former, neighbour);
 
         saveAnUpdate();
@@ -140,7 +148,7 @@ class WitnessTest extends AccountScript {
     @Test
     void twoNodesThatAnEarlierControllerRemoved() {
         removeAlive(former, neighbour);
-        leader().kill();
+        world.control.depose();
 
         saveAnUpdate();
 
@@ -171,13 +179,11 @@ class WitnessTest extends AccountScript {
         world.timeline.runFor(11 * SECOND);
         removeAlive(former);
         saveAnUpdate();
-        Server port = leader();
         long takeovers = state.takeovers();
-        port.kill();
+        world.control.depose();
         within(5, () -> state.takeovers() > takeovers);
 
         Reply everywhere = answer(leader(), new Request.AwaitEpoch(0, state.committed() + 1, 5000));
-
         assertThat(everywhere).isInstanceOf(Reply.AtEpoch.class);
         assertThat(holdsReadLease(former)).isFalse();
     }
