@@ -146,6 +146,7 @@ class FormerOwnerTest extends AccountScript {
             world.timeline.runFor(5 * MILLI);
         }
 
+        long savedNanos = world.now() - 5 * MILLI;
         var read = new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
         var own = read.showing(ReadOptions.Updates.OWN, SERVICE);
         var frames = new ReadFrames();
@@ -155,10 +156,11 @@ class FormerOwnerTest extends AccountScript {
         Objects.requireNonNull(former.incarnation()).node().read(batch);
         assertThat(batch.replyEnd(0)).as("the end of an answer in a batch").isZero();
         List<Reply> replies = askAs(former, SERVICE, own);
-        List<Reply> plain = ask(former, read);
         within(5, () -> !replies.isEmpty());
 
         assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
-        assertThat(plain).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+        // P6: any node may give a plain read an unmarked row that lacks the update, but only for two intervals.
+        world.timeline.runFor(savedNanos + 2 * state.intervalNanos() - world.now());
+        assertThat(ask(former, read)).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
     }
 }

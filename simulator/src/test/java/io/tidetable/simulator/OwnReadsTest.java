@@ -24,6 +24,8 @@ class OwnReadsTest extends AccountScript {
     @BeforeEach
     void update() {
         serve();
+        // The first such read has the owner find a witness.
+        answerAs("billing", readOwn(ACCOUNT, "billing"));
 
         stamp = ((Reply.Saved) answerAs("moderation", addOne(Request.Update.CALLER_KEY))).stamp();
     }

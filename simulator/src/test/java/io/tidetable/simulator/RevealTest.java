@@ -30,6 +30,11 @@ class RevealTest extends AccountScript {
         world.timeline.every(MILLI, () -> {
             if (reading) pooled(OTHER);
         });
+        // A node without a witness would hold up no reveal.
+        world.timeline.every(100 * MILLI, () -> {
+            for (Server server : world.servers)
+                if (server.awake()) ask(server, plain(OTHER).showing(ReadOptions.Updates.OWN, POOL));
+        });
         for (int i = 0; i < 2; i++) {
             commitWhileANodeIsBusy();
             world.timeline.runFor(200 * MILLI);
@@ -118,13 +123,32 @@ class RevealTest extends AccountScript {
         within(2, () -> state.committed() > before);
         paused.setPaused(true);
 
-        for (int millis = 0; millis < 250; millis++) {
+        for (int millis = 0; millis < 150; millis++) {
             assertThat(epochOf(pooled(OTHER))).isEqualTo(before);
             world.timeline.runFor(MILLI);
         }
         paused.setPaused(false);
         world.timeline.runFor(
                 ((Reply.AtEpoch) answer(leader(), new Request.AwaitEpoch(0, before + 1, 2000))).revealedInNanos());
+        assertThat(epochOf(pooled(OTHER))).isGreaterThan(before);
+    }
+
+    @Test
+    void aNodeThatStaysPausedHoldsUpNoRead() {
+        long before = state.committed();
+        Server paused = world.servers.stream()
+                .filter(server -> !server.equals(leader()) && !server.equals(owner(partition(OTHER))))
+                .findFirst()
+                .orElseThrow();
+        List<Reply> told = ask(leader(), new Request.AwaitEpoch(0, before + 1, 2000, true));
+        produce(leader(), move(events++));
+        within(2, () -> state.committed() > before);
+        paused.setPaused(true);
+
+        for (int millis = 0; millis < 400; millis++) {
+            if (epochOf(pooled(OTHER)) > before) assertThat(told).isNotEmpty();
+            world.timeline.runFor(MILLI);
+        }
         assertThat(epochOf(pooled(OTHER))).isGreaterThan(before);
     }
 
@@ -141,7 +165,7 @@ class RevealTest extends AccountScript {
                 .isEqualTo(new Reply.AtEpoch(0, state.committed()));
     }
 
-    /** That epoch cannot spread before the old controller's read lease has ended. */
+    /** With a second node lost, that epoch cannot spread before their read leases have ended. */
     @Test
     void aNewControllerHidesItsFirstEpochWhileTheEpochBeforeIsFresh() {
         Server owner = owner(partition(OTHER));
@@ -152,6 +176,11 @@ class RevealTest extends AccountScript {
         answer(owner, move(events++));
         long before = state.committed();
         answer(owner, new Request.AwaitEpoch(0, before, 2000));
+        world.servers.stream()
+                .filter(server -> !server.equals(leader()) && !server.equals(owner))
+                .findFirst()
+                .orElseThrow()
+                .kill();
         leader().kill();
         produce(owner, move(events++));
         within(1, () -> state.committed() > before);
