@@ -137,7 +137,7 @@ public final class EventBatch {
                         .boxed()
                         .toList(),
                 source.dropped().replaced().stream().map(Rename::packed).toList());
-        return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false, packing);
+        return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false, packing, false);
     }
 
     /**

@@ -107,6 +107,7 @@ public final class FakeCluster implements AutoCloseable {
     volatile int intervalMillis = 500;
     volatile int epochsPerMap;
     volatile boolean asksToGather = true;
+    volatile boolean answersMaps = true;
     volatile String secret = "";
     volatile LongFunction<Reply> welcome = Reply.Done::new;
     volatile Catalog catalog = catalog(1, ROW_FIELDS);
@@ -120,6 +121,8 @@ public final class FakeCluster implements AutoCloseable {
     private final List<Tidetable> clients = new ArrayList<>();
     private final BlockingQueue<Got> inbox = new ArrayBlockingQueue<>(10_000);
     private final BlockingQueue<Got> progressReports = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Got> lookouts = new LinkedBlockingQueue<>();
+    private int members = 3;
     private long routingVersion = 1;
     private List<Integer> owners = List.of(0, 1);
     private List<Integer> standbys = List.of();
@@ -183,6 +186,18 @@ public final class FakeCluster implements AutoCloseable {
         owners = List.of(newOwners);
     }
 
+    /** Goes on without the last node, and tells only the first lookout that asks one of the others. */
+    void fenceLastNode() throws InterruptedException {
+        Got lookout;
+        do lookout = Objects.requireNonNull(lookouts.poll(30, TimeUnit.SECONDS), "no lookout came");
+        while (lookout.node() == 2);
+        synchronized (this) {
+            members = 2;
+            move(0, 1);
+        }
+        lookout.reply(this::map);
+    }
+
     void stopListening(int node) throws IOException {
         servers.get(node).close();
     }
@@ -216,7 +231,7 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     private synchronized Reply.ClusterMap map(long id) {
-        var nodes = IntStream.range(0, 3)
+        var nodes = IntStream.range(0, members)
                 .mapToObj(i -> new Reply.Endpoint("n" + i, address(i)))
                 .toList();
         return new Reply.ClusterMap(
@@ -247,10 +262,11 @@ public final class FakeCluster implements AutoCloseable {
                 if (hello.secret().equals(secret)) got.reply(welcome);
                 else got.refuse(Refusal.UNAUTHENTICATED);
             } else if (got.request() instanceof Request.MeantFor meant) meantFor.add(meant.cluster());
-            else if (got.request() instanceof Request.GetMap)
-                got.reply(id -> cutOff.contains(node) ? lastMap(id) : map(id));
-            else if (got.request() instanceof Request.ProgressReport || got.request() instanceof Request.Leave)
+            else if (got.request() instanceof Request.GetMap) {
+                if (answersMaps) got.reply(id -> cutOff.contains(node) ? lastMap(id) : map(id));
+            } else if (got.request() instanceof Request.ProgressReport || got.request() instanceof Request.Leave)
                 progressReports.add(got);
+            else if (got.request() instanceof Request.AwaitMembers) lookouts.add(got);
             else if (got.request() instanceof Request.GetStandbys) got.reply(this::standbys);
             else if (got.request() instanceof Request.ReadRows) lists.accept(got);
             else script.accept(got);

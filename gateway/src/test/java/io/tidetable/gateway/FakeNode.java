@@ -205,6 +205,7 @@ public final class FakeNode implements AutoCloseable {
                         List.of(new Reply.Endpoint("n0", address())),
                         List.of(ownsPartition ? 0 : -1),
                         catalog);
+            case Request.AwaitMembers _ -> new Reply.Refused(id, Refusal.UNAVAILABLE, "this node watches nobody");
             case Request.GetStandbys _ -> new Reply.Standbys(id, 1, List.of(), List.of());
             case Request.Read read -> {
                 ByteArrayOutputStream packed = new ByteArrayOutputStream();

@@ -42,6 +42,18 @@ public sealed interface Request {
     @Tag(0x4246)
     record GetMap(long id) implements Request {}
 
+    /**
+     * Answered by {@link Reply.ClusterMap} once the map has a later routing version and other nodes than the client's, or else by
+     * {@link Reply.Done} after that wait.
+     */
+    @Tag(0x7c43)
+    record AwaitMembers(long id, long routingVersion, int digest, int waitMillis) implements Request {
+        /** @param addresses those of a map's nodes, in its order */
+        public static int digest(List<String> addresses) {
+            return addresses.hashCode();
+        }
+    }
+
     /** Answered by {@link Reply.Standbys}. */
     @Tag(0x08bc)
     record GetStandbys(long id) implements Request {}

@@ -151,23 +151,26 @@ final class InputLag {
     }
 
     /** A live batch with events has come, and this node holds so many bytes of its stream already. */
-    void arrived(StreamId stream, Caller caller, long heldBytes) {
+    void arrived(StreamId stream, Caller caller, long heldBytes, boolean passedOn) {
         boolean fillsWindow = heldBytes >= (ProgressReports.SHARES_UNDER_WAY - 1) * share.bytes(false);
-        boolean isNew = lastBatches.put(stream, new LastBatch(caller, context.now(), fillsWindow)) == null;
+        LastBatch before = lastBatches.get(stream);
+        boolean onlyPassedOn = passedOn && (before == null || before.passedOn());
+        lastBatches.put(stream, new LastBatch(caller, context.now(), fillsWindow, onlyPassedOn));
         // Just after a failover the controller may be waiting for it.
-        if (isNew && reroutedNanos > oldNanos()) senders.arrived(new Sender(stream, false));
+        if (before == null && reroutedNanos > oldNanos()) senders.arrived(new Sender(stream, false));
     }
 
     /** The stream's last batch must be sent again. */
     void refused(StreamId stream) {
-        lastBatches.computeIfPresent(stream, (_, last) -> new LastBatch(last.caller(), last.nanos(), true));
+        lastBatches.computeIfPresent(stream, (_, last) -> new LastBatch(last.caller(), last.nanos(), true, last.passedOn()));
     }
 
     private Set<Sender> senders() {
         Set<Sender> all = new LinkedHashSet<>();
         progressReports.attached().forEach(stream -> all.add(new Sender(stream, true)));
-        for (StreamId stream : lastBatches.keySet())
-            if (!all.contains(new Sender(stream, true))) all.add(new Sender(stream, false));
+        lastBatches.forEach((stream, last) -> {
+            if (!last.passedOn() && !all.contains(new Sender(stream, true))) all.add(new Sender(stream, false));
+        });
         return all;
     }
 

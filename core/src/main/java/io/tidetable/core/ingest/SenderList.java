@@ -50,6 +50,9 @@ final class SenderList {
         toldTakeover = state.takeovers();
         Set<Sender> before = whole ? Set.of() : told;
         told = current.get();
+        // A stream that a port passes on is listed only this once, in case the controller is waiting for it.
+        for (Sender sender : returned)
+            if (!sender.reports() && !told.contains(new Sender(sender.stream(), true))) told.add(sender);
         List<Sender> arrived = told.stream()
                 .filter(sender -> !before.contains(sender) || returned.contains(sender))
                 .toList();

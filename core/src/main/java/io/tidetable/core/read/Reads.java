@@ -303,7 +303,8 @@ public final class Reads {
         await(request, caller, waitMillis, () -> view.newest().epoch() >= epoch, then);
     }
 
-    void await(Request request, Caller caller, int waitMillis, BooleanSupplier ready, Runnable then) {
+    /** Runs the task once the condition holds, which is tried whenever a view is published. After that wait it refuses. */
+    public void await(Request request, Caller caller, int waitMillis, BooleanSupplier ready, Runnable then) {
         if (ready.getAsBoolean()) {
             then.run();
         } else if (waiters.size() >= MAX_WAITING) {

@@ -45,6 +45,7 @@ public final class RequestRouter {
     private final EpochWaits epochWaits;
     private final KeyTransfers keys;
     private final ClusterMaps maps;
+    private final MemberWaits memberWaits;
     private final WitnessGate gate;
 
     public RequestRouter(
@@ -69,6 +70,7 @@ public final class RequestRouter {
         this.ingest = ingest;
         keys = new KeyTransfers(context, reads, updates);
         maps = new ClusterMaps(context.state(), reads);
+        memberWaits = new MemberWaits(context, reads, maps);
         standbys = new StandbyMap(context);
         epochWaits = new EpochWaits(context.state(), reads);
         gate = new WitnessGate(context, lease, this::route);
@@ -212,6 +214,7 @@ public final class RequestRouter {
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.AwaitEpoch wait -> () -> epochWaits.await(wait, caller);
             case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get, ownReads::anyPendingIn));
+            case Request.AwaitMembers wait -> () -> memberWaits.await(wait, caller);
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));
             case Request.Hello _,

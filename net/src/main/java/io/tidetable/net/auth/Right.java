@@ -22,6 +22,7 @@ public enum Right {
             case Request.Hello _,
                     Request.MeantFor _,
                     Request.GetMap _,
+                    Request.AwaitMembers _,
                     Request.GetStandbys _,
                     Request.GetEpoch _,
                     Request.AwaitEpoch _,

@@ -11,6 +11,8 @@ import io.tidetable.wire.codec.Since;
  * @param finishes whether the sender has no more events for the stream, so that the watermark need not wait for any
  * @param standalone whether the batch is sent by itself, as an HTTP post is, and not by a producer. Such a batch is compared alone,
  *     leaves a checksum of its own, and is not applied at all if its overlap cannot be compared.
+ * @param passedOn P6: whether it comes from another member's HTTP port. That member speaks for it until it is answered, so nobody need wait
+ *     for its stream if the receiver is lost.
  */
 public record BatchOptions(
         BatchKind kind,
@@ -19,28 +21,33 @@ public record BatchOptions(
         TimeRules timeRules,
         boolean finishes,
         boolean standalone,
-        @Since(Format.V7) Packing packing) {
+        @Since(Format.V7) Packing packing,
+        @Since(Format.V8) boolean passedOn) {
     /** Also those of every batch from a client of 0.6.0. */
     public static final BatchOptions PLAIN =
-            new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, Packing.UNKNOWN);
+            new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, Packing.UNKNOWN, false);
 
     public BatchOptions withKind(BatchKind other) {
-        return new BatchOptions(other, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing);
+        return new BatchOptions(other, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing, passedOn);
     }
 
     public BatchOptions withKafkaFormat(long format) {
-        return new BatchOptions(kind, format, sourceWidth, timeRules, finishes, standalone, packing);
+        return new BatchOptions(kind, format, sourceWidth, timeRules, finishes, standalone, packing, passedOn);
     }
 
     public BatchOptions withTimeRules(TimeRules rules) {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, rules, finishes, standalone, packing);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, rules, finishes, standalone, packing, passedOn);
     }
 
     public BatchOptions withStandalone(boolean alone) {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, alone, packing);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, alone, packing, passedOn);
+    }
+
+    public BatchOptions asPassedOn() {
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing, true);
     }
 
     public BatchOptions finishing() {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, true, standalone, packing);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, true, standalone, packing, passedOn);
     }
 }

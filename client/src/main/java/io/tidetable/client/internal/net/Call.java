@@ -22,6 +22,9 @@ public abstract class Call<T> implements Exchange {
     /** How much longer than expected a reply may take before its node is doubted. */
     public static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** Well before a silent node can be fenced, and well after most calls have ended. */
+    private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int BACKOFF_DOUBLINGS = 6;
     /** A retry with less time than this would mostly turn a clear refusal into an unknown outcome. */
@@ -67,6 +70,11 @@ public abstract class Call<T> implements Exchange {
 
     /** Whether a late try at that node should be given up for another. */
     public abstract boolean leaves(String node);
+
+    /** Whether it goes to a member of the map, and would go to another if the cluster went on without that one. */
+    public boolean followsMembers() {
+        return false;
+    }
 
     /** Whether its answer waits for a commit group. */
     public boolean isUpdate() {
@@ -191,6 +199,10 @@ public abstract class Call<T> implements Exchange {
 
     @Override
     public final boolean abandons(long now, boolean late) {
+        if (followsMembers()) {
+            if (dispatcher.view().hasLeft(address)) return true;
+            if (now - begunNanos > WATCH_NANOS) dispatcher.watchMembers();
+        }
         return now - deadlineNanos >= 0 || (late && leaves(address));
     }
 

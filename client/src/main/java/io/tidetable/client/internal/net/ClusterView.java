@@ -84,6 +84,11 @@ public final class ClusterView {
         return topology().addresses().isEmpty() ? seeds : topology().addresses();
     }
 
+    /** Whether the map has members, and that node is not among them. */
+    public boolean hasLeft(String address) {
+        return size() > 0 && !topology().hasMember(address);
+    }
+
     /** A committed epoch that a node has just given as current. */
     public void sawEpoch(long current, long now) {
         if (current > epoch) epoch = current;

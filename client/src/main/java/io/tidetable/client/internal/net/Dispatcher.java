@@ -35,6 +35,7 @@ public final class Dispatcher {
     private final RetryBudget retryBudget = new RetryBudget();
     private final Standbys standbys = new Standbys(this);
     private final MapFetcher maps = new MapFetcher(this);
+    private final Lookouts lookouts = new Lookouts(this);
     private final AtomicInteger callsUnderWay = new AtomicInteger();
     private List<Call<?>> parked = new ArrayList<>();
     private boolean sweepSet;
@@ -133,6 +134,11 @@ public final class Dispatcher {
         if (!closed && maps.rested(now)) maps.want(now);
     }
 
+    /** A call that waits at a member says so each time it is looked at, and is looked at again as soon as a member has left. */
+    public void watchMembers() {
+        lookouts.want();
+    }
+
     /** Takes that node's answer to a request for the map. */
     void onMap(String address, Reply answer, long askedNanos) {
         long now = System.nanoTime();
@@ -140,6 +146,7 @@ public final class Dispatcher {
         boolean current = !map.cutOff();
         if (!current) links.suspect(address, now);
         boolean news = view.sawMap(map, current, askedNanos, now);
+        if (news && links.sweep(now)) wantMap(now);
         wake(call -> call.awaitsMap() || (news && call.dueByNewMap(now)), now);
     }
 
@@ -199,6 +206,7 @@ public final class Dispatcher {
         sweepSet = false;
         long now = System.nanoTime();
         if (links.sweep(now)) wantMap(now);
+        lookouts.post(now);
         readHedges.decide(view.size(), now);
         wake(call -> call.due(now), now);
         if (!parked.isEmpty() || !links.idle()) sweepSoon();

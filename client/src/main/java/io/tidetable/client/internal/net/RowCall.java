@@ -23,6 +23,11 @@ public abstract class RowCall<T> extends Call<T> {
     }
 
     @Override
+    public final boolean followsMembers() {
+        return true;
+    }
+
+    @Override
     final boolean rationed() {
         return true;
     }

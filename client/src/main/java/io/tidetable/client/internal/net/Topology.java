@@ -24,6 +24,7 @@ public final class Topology {
     private final Reply.ClusterMap map;
     private final JobId job;
     private final List<String> addresses;
+    private final Set<String> members;
     private final int[] owners;
     private final List<String> owning;
     private final Set<String> owningSet;
@@ -34,6 +35,7 @@ public final class Topology {
         this.job = job;
         this.map = map;
         addresses = map.nodes().stream().map(Reply.Endpoint::address).toList();
+        members = Set.copyOf(addresses);
         owners = map.owners().stream().mapToInt(Integer::intValue).toArray();
         owning = Arrays.stream(owners)
                 .filter(owner -> owner >= 0)
@@ -69,6 +71,10 @@ public final class Topology {
 
     public List<String> addresses() {
         return addresses;
+    }
+
+    boolean hasMember(String address) {
+        return members.contains(address);
     }
 
     /** The addresses of the nodes that own a partition. */

@@ -99,29 +99,8 @@ final class ProgressReporter {
         long leftAt;
         final RemoteClock clock = new RemoteClock();
 
-        /** The offset up to which the epoch of the last question has the stream. */
-        long openTo;
-
-        /** How long after their questions that epoch, and the one before it, were last seen to be uncommitted. */
-        long openNanos;
-
-        long earlierOpenNanos;
-
         Contact(String node) {
             this.node = node;
-        }
-
-        /** A node asks at each tick, and answers the batches once their epoch has committed. */
-        boolean isOverdue(long sinceQuestionNanos) {
-            long intervalNanos = dispatcher.view().topology().intervalNanos();
-            if (sinceQuestionNanos > intervalNanos + intervalNanos / 20) return true;
-            if (stream.committed() >= Math.min(openTo, stream.end())) return false;
-            openNanos = sinceQuestionNanos;
-            return openNanos > Math.max(intervalNanos / 2, 2 * earlierOpenNanos);
-        }
-
-        boolean isMember() {
-            return dispatcher.view().members().contains(node);
         }
 
         void send(long nanos) {
@@ -144,9 +123,6 @@ final class ProgressReporter {
             long now = System.nanoTime();
             clock.heard(question.clockNanos(), now);
             stream.reaches(question.offset());
-            openTo = question.offset();
-            earlierOpenNanos = openNanos;
-            openNanos = 0;
             // Batches that callers handed over before now are in the loop's queue, ahead of this task.
             dispatcher.loop().execute(() -> {
                 if (current != this) return;
@@ -213,15 +189,15 @@ final class ProgressReporter {
 
         @Override
         public boolean late(long waitedNanos) {
-            // If the node has been fenced, reads turn stale until this producer has found another.
-            if (matters() && contact.isOverdue(waitedNanos)) dispatcher.wantMap(System.nanoTime());
             return waitedNanos > LATE_NANOS;
         }
 
         /** A new routing version while the node is silent means that the cluster goes on without it, member or not. */
         @Override
         public boolean abandons(long now, boolean late) {
-            if (matters() && !contact.isMember()) return true;
+            // If the node is fenced, reads turn stale until this producer has found another.
+            if (matters()) dispatcher.watchMembers();
+            if (matters() && dispatcher.view().hasLeft(contact.node)) return true;
             return late && (!matters() || routingVersion != routingVersion());
         }
 

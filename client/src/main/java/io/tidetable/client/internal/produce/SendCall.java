@@ -20,6 +20,7 @@ public class SendCall extends Call<Reply.Committed> {
     private static final int EXPECTED_INTERVALS = 3;
 
     private final StreamBatch batch;
+    private boolean passedOn;
 
     public SendCall(Dispatcher dispatcher, StreamBatch batch) {
         super(dispatcher);
@@ -41,14 +42,15 @@ public class SendCall extends Call<Reply.Committed> {
 
     @Override
     public String route(long now) {
-        return dispatcher
-                .links()
-                .choose(dispatcher.view().members(), batch.stream().hashCode() + failures(), now);
+        String node = dispatcher.links().choose(dispatcher.view().members(), batch.stream().hashCode() + failures(), now);
+        passedOn = dispatcher.options().home() != null && !dispatcher.isHome(node);
+        return node;
     }
 
     @Override
     public Request request(long id) {
-        return batch.request(id, dispatcher.view().topology().cluster()).asStandalone();
+        Request.Produce request = batch.request(id, dispatcher.view().topology().cluster()).asStandalone();
+        return passedOn ? request.with(request.options().asPassedOn()) : request;
     }
 
     @Override
@@ -82,6 +84,11 @@ public class SendCall extends Call<Reply.Committed> {
 
     @Override
     public boolean leaves(String node) {
+        return true;
+    }
+
+    @Override
+    public boolean followsMembers() {
         return true;
     }
 
