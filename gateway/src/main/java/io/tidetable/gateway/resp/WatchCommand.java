@@ -96,7 +96,7 @@ record WatchCommand(Connection connection, HeavyWork work) {
                                 leave.run();
                             })
                             .thenCompose(last -> open.client()
-                                    .whenEverywhere(last.state.epoch)
+                                    .whenRevealed(last.state.epoch)
                                     .thenCompose(_ -> work.format(last.state.rows, () -> reply(last, out))));
                 });
     }
