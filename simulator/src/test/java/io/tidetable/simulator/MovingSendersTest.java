@@ -34,9 +34,9 @@ class MovingSendersTest extends Script {
         world.timeline.runFor(10 * MILLI);
 
         assertThat(((Reply.ClusterMap) replies.getFirst()).nodes())
-                .extracting(Reply.Endpoint::name)
+                .extracting(Reply.Endpoint::address)
                 .hasSize(4)
-                .doesNotContain(victim.name);
+                .doesNotContain(state.member(victim.name).peer().address());
     }
 
     @Test
