@@ -15,7 +15,8 @@ class LookoutsTest extends ProducerFixture {
     @Test
     void anUpdateMoves() throws Exception {
         cluster.move(FENCED, 1);
-        var unused = connect().session().updateAsync(Update.of(FakeCluster.keyIn(0)).add("count", 1));
+        var unused =
+                connect().session().updateAsync(Update.of(FakeCluster.keyIn(0)).add("count", 1));
         assertThat(cluster.next().node()).isEqualTo(FENCED);
 
         cluster.fenceLastNode();

@@ -161,6 +161,7 @@ class FormerOwnerTest extends AccountScript {
         assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
         // P6: any node may give a plain read an unmarked row that lacks the update, but only for two intervals.
         world.timeline.runFor(savedNanos + 2 * state.intervalNanos() - world.now());
-        assertThat(ask(former, read)).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+        assertThat(ask(former, read))
+                .noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
     }
 }

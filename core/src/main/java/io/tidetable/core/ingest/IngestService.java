@@ -104,7 +104,11 @@ public final class IngestService {
             return;
         }
         if (!request.bulk() && request.count() > 0 && unavailable().isEmpty())
-            lag.arrived(position.stream(), caller, stream.heldBytes(), request.options().passedOn());
+            lag.arrived(
+                    position.stream(),
+                    caller,
+                    stream.heldBytes(),
+                    request.options().passedOn());
         Optional<Reply.Refused> refusal = refusal(request, position, stream, submission.queuedNanos());
         // The previous batch on this connection was refused. If that was a resend, this batch leaves no gap, and we
         // would

@@ -162,7 +162,8 @@ final class InputLag {
 
     /** The stream's last batch must be sent again. */
     void refused(StreamId stream) {
-        lastBatches.computeIfPresent(stream, (_, last) -> new LastBatch(last.caller(), last.nanos(), true, last.passedOn()));
+        lastBatches.computeIfPresent(
+                stream, (_, last) -> new LastBatch(last.caller(), last.nanos(), true, last.passedOn()));
     }
 
     private Set<Sender> senders() {

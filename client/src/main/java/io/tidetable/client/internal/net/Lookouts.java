@@ -51,7 +51,10 @@ final class Lookouts {
     private void ask(String node, Topology topology, long now) {
         var question = new SideRequest(
                 id -> new Request.AwaitMembers(
-                        id, topology.map().generation(), Request.AwaitMembers.digest(topology.addresses()), WAIT_MILLIS),
+                        id,
+                        topology.map().generation(),
+                        Request.AwaitMembers.digest(topology.addresses()),
+                        WAIT_MILLIS),
                 reply -> take(node, reply, now),
                 now + TimeUnit.MILLISECONDS.toNanos(WAIT_MILLIS) + Call.GRACE_NANOS);
         dispatcher.send(node, Links.TrafficClass.POINT, question, now);

@@ -42,14 +42,17 @@ public class SendCall extends Call<Reply.Committed> {
 
     @Override
     public String route(long now) {
-        String node = dispatcher.links().choose(dispatcher.view().members(), batch.stream().hashCode() + failures(), now);
+        String node = dispatcher
+                .links()
+                .choose(dispatcher.view().members(), batch.stream().hashCode() + failures(), now);
         passedOn = dispatcher.options().home() != null && !dispatcher.isHome(node);
         return node;
     }
 
     @Override
     public Request request(long id) {
-        Request.Produce request = batch.request(id, dispatcher.view().topology().cluster()).asStandalone();
+        Request.Produce request =
+                batch.request(id, dispatcher.view().topology().cluster()).asStandalone();
         return passedOn ? request.with(request.options().asPassedOn()) : request;
     }
 
