@@ -91,7 +91,6 @@ public final class Server {
     @SuppressWarnings("try") // the lock and the watcher only need to be open
     public void run() throws IOException {
         if (!isForDev()) config.folder().refuseIfForDev();
-        config.threads().workerPriority().applyToCompiler();
         SecretsFolder secrets = config.secrets().checked();
         var identity = new LiveIdentity(Identity.read(secrets));
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.of(identity)) : Optional.empty();
@@ -123,7 +122,7 @@ public final class Server {
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
                 FreeTime freeTime = new FreeTime(
-                        gathering, config.threads().sharing(), config.threads().placed());
+                        gathering, config.threads().sharing(), config.threads().placed(), config.threads().workerPriority());
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
                 CertificateWatcher certificates =
                         new CertificateWatcher(secrets, identity, certified, this::peers).start(registry);
@@ -152,6 +151,7 @@ public final class Server {
                         own.clientOptions(config.advertised(), tls),
                         registry,
                         config.protocol().memory().processBytes())) {
+            if (parentage instanceof Parentage.Node) memory.prepareHeap(config.protocol().founding().partitions());
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(
                     new PausableSources(List.of(kafka, feeds)),

@@ -44,6 +44,7 @@ final class Scale implements Caller, AutoCloseable {
 
     private static final int INTERVAL_MILLIS = 500;
     private static final long INTERVAL_NANOS = INTERVAL_MILLIS * MILLI;
+    private static final long BEAT_NANOS = Tuning.DEFAULTS.beatNanos(INTERVAL_NANOS);
     private static final int UPDATES_PER_MILLI = 50;
     private static final int KEYS = 100_000;
     private static final int MEASURED_EPOCHS = 4;
@@ -81,7 +82,7 @@ final class Scale implements Caller, AutoCloseable {
         int owners = Math.min(world.servers.size(), world.setup.partitions());
         await(() -> state.layout().settled() && state.layout().owners().size() == owners);
         // Input then comes between two ticks. At a tick, an epoch's messages could fall on either side of a count.
-        world.timeline.runFor(2 * SECOND + INTERVAL_NANOS / 2);
+        world.timeline.runFor(2 * SECOND + BEAT_NANOS / 2);
     }
 
     void measure(PrintStream out) {
@@ -106,7 +107,7 @@ final class Scale implements Caller, AutoCloseable {
 
     /** Starts the streams. The count includes any moves that even out a new cluster. */
     TrafficMeter.Traffic withEvents() {
-        world.timeline.every(INTERVAL_NANOS, this::produce);
+        world.timeline.every(BEAT_NANOS, this::produce);
         await(() -> state.streams().size() == shape.streams);
         return overEpochs();
     }
@@ -119,7 +120,7 @@ final class Scale implements Caller, AutoCloseable {
 
     /** The client's answer counts as one. */
     double packetsPerUpdate(TrafficMeter.Traffic without, TrafficMeter.Traffic with) {
-        return 1 + (with.meanPackets() - without.meanPackets()) * shape.nodes / (UPDATES_PER_MILLI * INTERVAL_MILLIS);
+        return 1 + (with.meanPackets() - without.meanPackets()) * shape.nodes / (UPDATES_PER_MILLI * (double) BEAT_NANOS / MILLI);
     }
 
     @Override

@@ -22,7 +22,7 @@ class CommittingTwiceTest extends Script {
     private long offset;
 
     CommittingTwiceTest() {
-        super(Mode.FAULTS, committing(2));
+        super(Mode.FAULTS, withExactBatches(false));
     }
 
     @BeforeEach

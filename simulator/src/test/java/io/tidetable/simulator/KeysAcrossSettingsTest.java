@@ -103,7 +103,7 @@ class KeysAcrossSettingsTest extends SmallEpochs {
         long sentNanos = world.now();
         long position = ((Reply.Saved) send(update)).position();
         answer(leader(), move(events++));
-        world.tuning = withKeyLifetime(committing(2), LIFETIME.dividedBy(2)).tuning();
+        world.tuning = withKeyLifetime(withExactBatches(false), LIFETIME.dividedBy(2)).tuning();
         restartAll();
         runFor(age.minusNanos(world.now() - sentNanos));
 

@@ -70,9 +70,9 @@ class KeysFromFastClocksTest extends SmallEpochs {
         long madeMillis = state.committedMillis() + Duration.ofDays(7000).toMillis();
         assertThat(add(madeMillis)).isInstanceOf(Reply.Saved.class);
         erase();
-        while (events < 60) answer(leader(), move(events++));
+        while (events < 120) answer(leader(), move(events++));
         restartAll();
-        while (events < 160) answer(leader(), move(events++));
+        while (events < 320) answer(leader(), move(events++));
 
         LateRetriesTest.assertExpired(add(madeMillis));
         assertThat(add(1, state.committedMillis())).isInstanceOf(Reply.Saved.class);
@@ -180,11 +180,11 @@ class KeysFromFastClocksTest extends SmallEpochs {
         add(madeMillis);
         erase();
         long events = 0;
-        while (events < 160) answer(leader(), move(events++));
+        while (events < 320) answer(leader(), move(events++));
         LateRetriesTest.assertExpired(add(madeMillis));
 
         world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
-        while (events < 170) answer(leader(), move(events++));
+        while (events < 340) answer(leader(), move(events++));
         assertThat(add(madeMillis))
                 .isInstanceOfSatisfying(
                         Reply.Saved.class,

@@ -111,7 +111,7 @@ class LateRetriesTest extends SmallEpochs {
         answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 8, 8, state.committed(), body).erasing());
         runEpochs(2);
         restartAll();
-        runEpochs(160);
+        runEpochs(320);
         assertAllExpired(2);
         restartAll();
         assertAllExpired(2);

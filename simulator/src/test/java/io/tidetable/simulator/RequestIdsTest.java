@@ -48,16 +48,19 @@ class RequestIdsTest extends AccountScript {
     @Test
     void aMadeUpKeyIsRecognisedForItsWholeLifeAndRefusedEverAfter() {
         long birth = state.committed();
+        long bornNanos = world.now();
         Request.Update dated = addOne(Request.Update.datedKey(birth));
         Reply first = answerAs("billing", dated);
         Reply keyed = answerAs("billing", new Request.Update(0, 0, 18, 18, Request.Update.CALLER_KEY, dated.body()));
 
-        commitUpTo(birth + Limits.DATED_KEY_EPOCHS - 1);
+        commitUntil(bornNanos + (Limits.DATED_KEY_EPOCHS - 1) * state.intervalNanos());
         assertThat(answerAs("billing", dated)).isInstanceOf(Reply.Saved.class).isEqualTo(first);
         assertThat(answerAs("billing", new Request.Update(0, 0, 18, 18, Request.Update.CALLER_KEY, dated.body())))
                 .isEqualTo(keyed);
 
-        commitUpTo(birth + Limits.DATED_KEY_EPOCHS + 5);
+        while (!state.uncounted().lapsed(birth, birth + Limits.DATED_KEY_EPOCHS + 5, state.committed()))
+            commitUpTo(state.committed() + 1);
+        assertThat(world.now() - bornNanos).isLessThan(Limits.DATED_KEY_EPOCHS * state.intervalNanos() * 11 / 10);
         assertThat(((Reply.Refused) answerAs("billing", dated)).reason()).isEqualTo(Refusal.KEY_EXPIRED);
     }
 
@@ -94,6 +97,10 @@ class RequestIdsTest extends AccountScript {
     }
 
     /** An idle cluster runs no epochs. */
+    private void commitUntil(long nanos) {
+        while (world.now() < nanos) commitUpTo(state.committed() + 1);
+    }
+
     private void commitUpTo(long epoch) {
         while (state.committed() < epoch)
             assertThat(answer(leader(), move(events++))).isInstanceOf(Reply.Committed.class);

@@ -22,7 +22,7 @@ class ScaleTest {
     void aBusyOwnerSendsEachPeerOneAppendARound() {
         try (Scale scale = new Scale(new Scale.Shape(5, 60, 5, 100))) {
             scale.withEvents();
-            double rounds = Math.ceil(500.0 / Tuning.DEFAULTS.updateLinger().toMillis());
+            double rounds = Math.ceil(250.0 / Tuning.DEFAULTS.updateLinger().toMillis());
             assertThat(scale.withUpdates().byKind().get("Append").messages()).isBetween(3.9 * rounds, 4.2 * rounds);
         }
     }

@@ -255,19 +255,19 @@ abstract class Script {
     }
 
     static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond) {
-        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true, 3, 1, Patience.USUAL);
+        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true, 3, EXACT, Patience.USUAL);
     }
 
     static Setup withoutStandbys(int nodes, int partitions, int readableEpochs) {
-        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3, 1, Patience.USUAL);
+        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3, EXACT, Patience.USUAL);
     }
 
     static Setup balancingWithoutStandbys(int nodes, int partitions) {
-        return setup(nodes, partitions, 2, true, 1 << 20, false, 3, 1, Patience.USUAL);
+        return setup(nodes, partitions, 2, true, 1 << 20, false, 3, EXACT, Patience.USUAL);
     }
 
     static Setup withRareCheckpoints(int nodes, int partitions) {
-        return setup(nodes, partitions, 2, true, 1 << 20, true, 30, 1, Patience.USUAL);
+        return setup(nodes, partitions, 2, true, 1 << 20, true, 30, EXACT, Patience.USUAL);
     }
 
     static Setup withoutCheckpoints(int nodes, int partitions) {
@@ -276,7 +276,7 @@ abstract class Script {
 
     /** Checkpoints wait for ten minutes, and a file takes many pieces. */
     static Setup withLargeFiles(int nodes, int partitions) {
-        Setup small = setup(nodes, partitions, 2, false, 1 << 26, false, 600, 1, Patience.USUAL);
+        Setup small = setup(nodes, partitions, 2, false, 1 << 26, false, 600, EXACT, Patience.USUAL);
         var sizes = new Sizes(1 << 20, 1 << 22, 1 << 16);
         return new Setup(nodes, nodes, partitions, 500, small.tuning(), sizes, 64, small.delays(), false);
     }
@@ -284,16 +284,18 @@ abstract class Script {
     /** One partition for each node, whose checkpoints only the size of its lineage brings about. */
     static Setup withLittleLineage(int nodes, long lineageBytes, long bulkBytesPerSecond) {
         return setup(
-                nodes, nodes, 2, false, new Pace(bulkBytesPerSecond, 3600, lineageBytes), false, 1, Patience.USUAL);
+                nodes, nodes, 2, false, new Pace(bulkBytesPerSecond, 3600, lineageBytes), false, EXACT, Patience.USUAL);
     }
 
-    static Setup committing(int commitsPerInterval) {
-        return setup(5, 5, 2, false, 1 << 20, true, 3, commitsPerInterval, Patience.USUAL);
+    static Setup withExactBatches(boolean exactBatches) {
+        return setup(5, 5, 2, false, 1 << 20, true, 3, exactBatches, Patience.USUAL);
     }
 
     static Setup patient(Duration suspectAfter, Duration stallAfter) {
-        return setup(5, 10, 2, true, 1 << 20, true, 3, 1, new Patience(suspectAfter, stallAfter));
+        return setup(5, 10, 2, true, 1 << 20, true, 3, EXACT, new Patience(suspectAfter, stallAfter));
     }
+
+    private static final boolean EXACT = false;
 
     private record Patience(Duration suspectAfter, Duration stallAfter) {
         static final Patience USUAL = new Patience(Tuning.DEFAULTS.suspectAfter(), Duration.ofSeconds(2));
@@ -307,10 +309,10 @@ abstract class Script {
             long bulkBytesPerSecond,
             boolean standbys,
             int checkpointSeconds,
-            int commitsPerInterval,
+            boolean exactBatches,
             Patience patience) {
         var pace = new Pace(bulkBytesPerSecond, checkpointSeconds, 1 << 20);
-        return setup(nodes, partitions, readableEpochs, balance, pace, standbys, commitsPerInterval, patience);
+        return setup(nodes, partitions, readableEpochs, balance, pace, standbys, exactBatches, patience);
     }
 
     private record Pace(long bulkBytesPerSecond, int checkpointSeconds, long lineageBytes) {}
@@ -322,13 +324,13 @@ abstract class Script {
             boolean balance,
             Pace pace,
             boolean standbys,
-            int commitsPerInterval,
+            boolean exactBatches,
             Patience patience) {
         Tuning tuning = new Tuning(
                 patience.suspectAfter(),
                 patience.stallAfter(),
                 Duration.ofMillis(2),
-                commitsPerInterval,
+                exactBatches,
                 1 << 10,
                 1 << 20,
                 1 << 20,

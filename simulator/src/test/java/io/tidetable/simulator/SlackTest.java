@@ -4,22 +4,17 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.world.Server;
-import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import java.util.HashSet;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What keeps reads fresh through pauses and joins, and what a cluster learns from hiccups and forgets again. */
 class SlackTest extends Script {
-    private final Set<Long> ticks = new HashSet<>();
     private long offset;
     private Server taker;
     private Server reader;
@@ -39,55 +34,19 @@ class SlackTest extends Script {
                 .toList()
                 .getLast();
         world.timeline.every(50 * MILLI, () -> ask(taker, move(offset++)));
-        world.watch(new Watcher() {
-            @Override
-            public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToExecutor.Tick tick) ticks.add(tick.tick());
-            }
-        });
         world.timeline.runFor(8 * SECOND);
-    }
-
-    @Test
-    void oneHiccupLeavesTheBeatAloneAndASecondQuickensItForHalfAMinute() {
-        pauseAtATick(500);
-        assertThat(ticksInTwoSeconds()).isEqualTo(4);
-        pauseAtATick(500);
-        assertThat(ticksInTwoSeconds()).isBetween(12, 16);
-        world.timeline.runFor(28 * SECOND);
-        assertThat(ticksInTwoSeconds()).isEqualTo(4);
-    }
-
-    @Test
-    void slowEpochsAreNoHiccups() {
-        for (int i = 0; i < 3; i++) {
-            world.control.stall(SECOND);
-            world.timeline.runFor(3 * SECOND);
-        }
-        assertThat(ticksInTwoSeconds()).isEqualTo(4);
-    }
-
-    @Test
-    void aClusterThatIsShortOfTimeKeepsItsBeat() {
-        leader().handicaps.shortOfTime = true;
-        pauseAtATick(500);
-        pauseAtATick(500);
-        assertThat(ticksInTwoSeconds()).isEqualTo(4);
     }
 
     @Test
     void theQuickBeatLeavesADistantProducerTimeToAnswer() {
         reportAfterEachQuestion(200 * MILLI);
-        pauseAtATick(500);
-        pauseAtATick(500);
+        world.timeline.runFor(2 * SECOND);
         assertThat(staleReadsInTwoSeconds()).isZero();
     }
 
     @Test
-    void recurringPausesOfAnIntervalMakeNoReadStale() {
-        assertThat(pauseAtATick(480)).as("stale reads on the usual beat").isPositive();
-        pauseAtATick(480);
-        assertThat(pauseAtATick(480)).isZero();
+    void pausesOfAnIntervalMakeNoReadStale() {
+        for (int i = 0; i < 3; i++) assertThat(pauseAtATick(480)).isZero();
     }
 
     @Test
@@ -114,12 +73,14 @@ class SlackTest extends Script {
     }
 
     @Test
-    void theNextControllerKeepsTheQuickBeat() {
-        pauseAtATick(500);
-        pauseAtATick(500);
+    void theNextControllerKeepsThePatience() {
+        pauseAtATick(550);
+        pauseAtATick(680);
         world.control.depose();
         world.timeline.runFor(4 * SECOND);
-        assertThat(ticksInTwoSeconds()).isBetween(12, 16);
+        long routingVersion = state.routingVersion();
+        pauseAtATick(850);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 
     @Test
@@ -164,9 +125,4 @@ class SlackTest extends Script {
         return stale;
     }
 
-    private int ticksInTwoSeconds() {
-        ticks.clear();
-        world.timeline.runFor(2 * SECOND);
-        return ticks.size();
-    }
 }

@@ -195,7 +195,7 @@ abstract class SmallEpochs extends Script {
                 was.suspectAfter(),
                 was.stallAfter(),
                 was.updateLinger(),
-                was.commitsPerInterval(),
+                was.exactBatches(),
                 was.rangeBytes(),
                 epochBytes,
                 backlogBytes,

@@ -10,15 +10,14 @@ import java.util.concurrent.TimeUnit;
  * @param stallAfter how long a link or disk may make no progress, before its node is fenced;
  *     repairs give way to a recovery for four times as long
  * @param updateLinger the time between two group commits of a node that is short of processor time
- * @param commitsPerInterval 1 or 2. With 2, epochs are half as long and reads turn stale no sooner, so they stay fresh
- *     through a longer pause. It is off because jobs are promised batches of one interval, and it costs a seventh more
- *     processor time and a third more disk. Turn it on where hiccups make reads stale. See journal/committing-twice.md.
+ * @param exactBatches whether ticks always come a whole interval apart. That saves a tenth of the processor time, but reads turn
+ *     stale after half as long a pause. Turn it on for a job that needs batches of one length. See journal/the-beat.md.
  * @param rangeBytes input gathered for one read task
  * @param epochBytes input that one node offers to one epoch
  * @param backlogBytes uncommitted input that one node holds before it pushes back
  * @param pendingUpdateBytes uncommitted updates that one node holds before it refuses more
  * @param keyLifetime for how long an update's key that a caller chose is remembered
- * @param readableEpochs committed epochs that stay readable
+ * @param readableEpochs committed epochs that stay readable, if each takes an interval
  * @param replayDebt processor time to replay one node, above which it checkpoints
  * @param checkpointAge the age of a partition's lineage, above which it is checkpointed
  * @param lineageBytes lineage of one node's own partitions, above which it checkpoints
@@ -32,7 +31,7 @@ public record Tuning(
         Duration suspectAfter,
         Duration stallAfter,
         Duration updateLinger,
-        int commitsPerInterval,
+        boolean exactBatches,
         int rangeBytes,
         long epochBytes,
         long backlogBytes,
@@ -47,14 +46,16 @@ public record Tuning(
         int followerSpread,
         boolean standbys,
         boolean balance) {
-    /** The cluster's state lists no more epochs than this. */
     public static final int MAX_READABLE_EPOCHS = 16;
+
+    /** The cluster's state lists no more epochs than this. Two may commit in an interval. */
+    public static final int MAX_RECENT_EPOCHS = 2 * MAX_READABLE_EPOCHS;
 
     public static final Tuning DEFAULTS = new Tuning(
             Duration.ofMillis(700),
             Duration.ofSeconds(3),
             Duration.ofMillis(6),
-            1,
+            false,
             2 << 20,
             48L << 20,
             128L << 20,
@@ -70,9 +71,14 @@ public record Tuning(
             true,
             true);
 
-    /** The time between two ticks, while epochs are on time. */
+    /** How many epochs commit in that many intervals under a live load, while epochs are short. */
+    public int epochsIn(int intervals) {
+        return exactBatches ? intervals : 2 * intervals;
+    }
+
+    /** The time between two ticks under such a load. */
     public long beatNanos(long intervalNanos) {
-        return intervalNanos / commitsPerInterval;
+        return intervalNanos / epochsIn(1);
     }
 
     /**

@@ -72,7 +72,7 @@ final class Controller {
     private final AdminService admin;
     private final StatusReporter statusReporter;
     private final Outage outage;
-    private final Forecast forecast;
+    private final PatienceCopies patienceCopies;
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
     private ToMember.@Nullable Decided inFlight;
@@ -100,9 +100,9 @@ final class Controller {
         resignation = new Resignation(context, tracker);
         tasks = new TaskTimes(context, detector);
         var costs = new PartitionCosts(state);
-        forecast = new Forecast(context, hiccups, detector.patience());
+        patienceCopies = new PatienceCopies(context, hiccups, detector.patience());
         coordinator =
-                new EpochCoordinator(context, freshness, leases, forecast::callsForQuickBeat, tasks, costs, this::step);
+                new EpochCoordinator(context, freshness, leases, tasks, costs, this::step);
         balancer = new Balancer(context, tracker, tasks, costs);
         planner = context.ports().controlLog().hasOneNode()
                 ? Planner.ofOneNode()
@@ -174,7 +174,7 @@ final class Controller {
         tracker.follow();
         leases.reads().follow();
         freshness.follow();
-        forecast.follow();
+        patienceCopies.follow();
         admissions.review();
         coordinator.decided(proposal);
         admin.decided();
@@ -197,10 +197,10 @@ final class Controller {
         admissions.invite();
         leases.reads().poll();
         missing.poll();
-        forecast.follow();
+        patienceCopies.follow();
         reviewMembers();
         fencing.tellVoters();
-        resignation.consider(inFlight != null, coordinator.betweenEpochs());
+        resignation.consider(inFlight != null, false);
         context.after(POLL.toNanos(), this::poll);
     }
 
@@ -291,7 +291,10 @@ final class Controller {
         if (inFlight != null || !installed) return;
         List<Decision> decisions = new ArrayList<>(coordinator.outcome());
         if (decisions.isEmpty()) decisions.addAll(repairs());
-        if (decisions.isEmpty() && coordinator.takeEnd()) decisions.addAll(balancer.moves(coordinator.full()));
+        if (decisions.isEmpty() && coordinator.takeEnd()) {
+            decisions.addAll(balancer.moves(coordinator.full()));
+            if (decisions.isEmpty()) resignation.consider(false, true);
+        }
         // Checkpoints ride with the next commit, and without one they are gathered, since each record costs every node.
         if (!decisions.isEmpty() || (coordinator.idle() && context.now() - proposedNanos > GATHERING.toNanos())) {
             decisions.addAll(0, checkpoints);

@@ -117,11 +117,10 @@ public sealed interface ToMember extends Message {
      * Tells a voter how the cluster has lately been held up, since it may be the next controller.
      *
      * @param extraPatienceNanos for how much longer than usual a silence is to be borne
-     * @param count how many hiccups are remembered
      */
     @Tag(0x41cc)
-    record Hiccups(long extraPatienceNanos, int count) implements ToMember {
-        public static final Hiccups NONE = new Hiccups(0, 0);
+    record Hiccups(long extraPatienceNanos) implements ToMember {
+        public static final Hiccups NONE = new Hiccups(0);
     }
 
     /** Tells a voter who is kept out and who has crashed, since it may be the next controller. All times count from its sending. */

@@ -1,5 +1,6 @@
 package io.tidetable.core.metadata;
 
+import io.tidetable.core.config.Tuning;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
@@ -171,6 +172,18 @@ public final class ClusterState implements ControlLog.Machine {
     /** The latest epochs that may be read, oldest first: one at least, and at most that many. */
     public List<CommittedEpoch> readable(int count) {
         return arrears.readable(recent(count));
+    }
+
+    /**
+     * The epochs that clients may read, oldest first. While epochs are short there are more than {@code readable-epochs} of them, so
+     * that each stays readable for as long as if they were an interval apart.
+     */
+    public List<CommittedEpoch> readable(Tuning tuning) {
+        int least = tuning.readableEpochs();
+        long replacedAfterMillis = committedMillis() - (least - 1L) * intervalMillis;
+        int count = Math.min(tuning.epochsIn(least - 1) + 1, recent.size());
+        while (count > least && recent.get(recent.size() - count + 1).timeMillis() <= replacedAfterMillis) count--;
+        return readable(count);
     }
 
     public boolean recentlyCommitted(long epoch) {

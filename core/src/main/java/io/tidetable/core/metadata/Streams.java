@@ -18,7 +18,7 @@ import java.util.Map;
  * {@code PREFIX*}, which stands for good for all of its source whose names start so.
  */
 final class Streams {
-    private static final int IDLE_EPOCHS = 2048;
+    private static final int IDLE_EPOCHS = 4096;
 
     private final List<StreamPosition> positions = new ArrayList<>();
     private final Map<StreamId, Integer> numbers = new HashMap<>();

@@ -198,7 +198,7 @@ final class Transitions {
                 && job.number() < state.job().number());
         state.arrears.committed(epoch);
         state.recent.add(commit.epoch());
-        if (state.recent.size() > Tuning.MAX_READABLE_EPOCHS) state.recent.removeFirst();
+        if (state.recent.size() > Tuning.MAX_RECENT_EPOCHS) state.recent.removeFirst();
         state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));
         state.streams.commit(epoch, commit.input());
     }

@@ -147,7 +147,7 @@ public final class Reads {
         var newest = new View(
                 state.cluster(),
                 state.job().catalog(),
-                state.readable(context.tuning().readableEpochs()),
+                state.readable(context.tuning()),
                 served,
                 standbys,
                 layout.routing().nodeOfPartition(),

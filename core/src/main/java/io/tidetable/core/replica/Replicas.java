@@ -41,7 +41,7 @@ public final class Replicas {
     private static final int TIDYING_TASKS = 32;
 
     /** A scan keeps this many more epochs whole, which takes no work. Most queries end before their versions must be sorted out. */
-    private static final int EPOCHS_KEPT_FOR_SCANS = 4;
+    private static final int EPOCHS_KEPT_FOR_SCANS = 8;
 
     private final Context context;
     private final ClusterState state;
@@ -364,7 +364,7 @@ public final class Replicas {
         return replica != null
                 && replica.readable
                 && !replica.spoiled
-                && replica.readableThrough() >= state.recent(3).getFirst().epoch();
+                && replica.readableThrough() >= state.recent(context.tuning().epochsIn(2) + 1).getFirst().epoch();
     }
 
     public List<String> problems() {

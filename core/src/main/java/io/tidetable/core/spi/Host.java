@@ -46,11 +46,6 @@ public interface Host {
     /** By how much {@code update-linger} is cut, because the node has processor time to spare. It is 1 while the node is short of time. */
     int lingerDivisor();
 
-    /** Whether this node's cores have too little idle time for work that can be done without. */
-    default boolean isShortOfTime() {
-        return false;
-    }
-
     /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
     default double memoryPressure() {
         return memoryPressureWith(0);

@@ -85,7 +85,7 @@ final class ClusterMetrics {
                         .count());
         gauge("committed_epoch", "The newest committed epoch", (double) status.epoch());
         seconds("lag", "The age of the oldest input that the committed epoch may lack", status.lagMillis());
-        seconds("epoch_interval", "The time between epochs", status.intervalMillis());
+        seconds("epoch_interval", "The longest time between epochs", status.intervalMillis());
         addPartitions(status.partitions());
         // Only the controller knows the rest. Zeros in its place would look like a reset, and then like a jump.
         if (status.controller().isEmpty()) return;

@@ -35,7 +35,6 @@ public final class Gathering {
     private final LongAdder batchNanos = new LongAdder();
     private final Map<EventLoop, Turns> turns = new ConcurrentHashMap<>();
     private volatile boolean pays;
-    private volatile boolean coresAreShort;
     private volatile boolean batchesRun;
     private volatile boolean busy;
 
@@ -63,15 +62,6 @@ public final class Gathering {
      */
     public int lingerDivisor() {
         return pays ? 1 : busy ? 2 : 4;
-    }
-
-    /** Whether the cores on which the node may run are short of idle time, whoever uses them. A container's limit does not enter. */
-    public boolean coresAreShort() {
-        return coresAreShort;
-    }
-
-    public void noteIdleShare(double idleShare) {
-        coresAreShort = idleShare < MIN_FREE_SHARE;
     }
 
     public Turns turnsOf(EventLoop loop) {

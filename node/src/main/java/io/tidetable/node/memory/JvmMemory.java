@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
@@ -22,6 +25,9 @@ final class JvmMemory {
      */
     private static final long USUAL_HEAP_BYTES = 2L << 30;
 
+    private static final int BALLAST_STEP_BYTES = 64 << 20;
+    private static final int ARRAY_HEADER_BYTES = 64;
+
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final Runtime runtime = Runtime.getRuntime();
     private final VMOption firstAim = options.getVMOption("SoftMaxHeapSize");
@@ -30,6 +36,8 @@ final class JvmMemory {
     private final boolean heapIsApart =
             Boolean.parseBoolean(options.getVMOption("UseZGC").getValue());
 
+    private volatile long ballastBytes;
+
     /** Has the collector keep the heap below that size whenever it can. */
     void aimHeapAt(long bytes) {
 
@@ -37,6 +45,28 @@ final class JvmMemory {
                 firstAim.getOrigin() != VMOption.Origin.DEFAULT && firstAim.getOrigin() != VMOption.Origin.ERGONOMIC;
         long aim = chosen ? bytes : Math.min(bytes, USUAL_HEAP_BYTES);
         options.setVMOption("SoftMaxHeapSize", Long.toString(Math.min(aim, Long.parseLong(firstAim.getValue()))));
+    }
+
+    /**
+     * Makes the collector commit that much heap, or what it aims at if that is less. It gives back what then stays unused for minutes.
+     * It rests for half of the time, since other nodes on the machine may be under load.
+     * A process without the optimising compiler, or with another collector, is meant to stay small, and is left alone.
+     */
+    void growHeapTo(long bytes) {
+        if (!heapIsApart || !options.getVMOption("TieredStopAtLevel").getValue().equals("4")) return;
+        long aimBytes = Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue());
+        long targetBytes = Math.min(Math.min(bytes, aimBytes), runtime.maxMemory() * 2 / 3);
+        List<byte[]> ballast = new ArrayList<>();
+        while (runtime.totalMemory() + BALLAST_STEP_BYTES <= targetBytes) {
+            ballastBytes = (ballast.size() + 1L) * BALLAST_STEP_BYTES;
+            long startNanos = System.nanoTime();
+            ballast.add(new byte[BALLAST_STEP_BYTES - ARRAY_HEADER_BYTES]);
+            LockSupport.parkNanos(System.nanoTime() - startNanos);
+        }
+        if (ballast.isEmpty()) return;
+        ballast.clear();
+        System.gc();
+        ballastBytes = 0;
     }
 
     void trimNativeHeap() {
@@ -55,7 +85,7 @@ final class JvmMemory {
     MemoryLimits.Use use(long rowBytes, long spareRowBytes) {
         long heap = runtime.totalMemory() - runtime.freeMemory();
         long offHeap = anonymousBytes() - (heapIsApart ? 0 : heap) - spareRowBytes;
-        return new MemoryLimits.Use(rowBytes, Math.max(0, offHeap), heap, LiveHeap.bytes(), runtime.maxMemory());
+        return new MemoryLimits.Use(rowBytes, Math.max(0, offHeap), heap, LiveHeap.bytes(ballastBytes), runtime.maxMemory());
     }
 
     /** Measured and not added up, so that it misses no buffer, stack or library. 0 on a system that does not tell. */

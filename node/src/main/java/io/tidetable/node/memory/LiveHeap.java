@@ -27,8 +27,9 @@ final class LiveHeap {
         this.pool = pool;
     }
 
-    static synchronized long bytes() {
-        long scratch = RecordScratch.takePeakBytes();
+    /** @param ballastBytes what is only held to make the heap grow */
+    static synchronized long bytes(long ballastBytes) {
+        long scratch = RecordScratch.takePeakBytes() + ballastBytes;
         return POOLS.stream().mapToLong(pool -> pool.measure(scratch)).sum();
     }
 

@@ -23,6 +23,8 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     /** The pressure from which a node is short of memory, and spills rows. Below it, unused memory harms nothing. */
     private static final double SHORT_FROM = 0.8;
 
+    private static final long HEAP_BYTES_PER_PARTITION = 512 << 10;
+
     private volatile MemoryLimits limits;
     private final JvmMemory jvm = new JvmMemory();
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
@@ -47,6 +49,14 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         gauge(meters, "counted.bytes", "What counts against that limit", () -> this.limits.countedBytes(use));
         gauge(meters, "keys.bytes", "The fingerprints of idempotency keys", () -> usedKeyBytes);
         gauge(meters, "live.heap.bytes", "The heap that outlasts collections", () -> use.liveHeap());
+    }
+
+    /**
+     * Has the heap take its usual size now, since growing it under a load takes a core for many seconds. The partitions tell how
+     * much load the cluster was made for, so a small cluster stays small.
+     */
+    public void prepareHeap(int partitions) {
+        timer.execute(() -> jvm.growHeapTo(partitions * HEAP_BYTES_PER_PARTITION));
     }
 
     /** Sets this process's share of the node's memory, which changes as named jobs come and go. Any thread. */

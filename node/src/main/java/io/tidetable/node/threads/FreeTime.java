@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/** Measures each second how much processor time a node has free. {@link Gathering}, {@link ThreadPlacement} and {@link Yielding} go by that. */
+/** Measures each second how much processor time a node has free. {@link Gathering}, {@link ThreadPlacement}, {@link Yielding} and {@link CompilerPriority} go by that. */
 public final class FreeTime implements AutoCloseable {
     private static final SparseLog LOG = new SparseLog(FreeTime.class);
     private static final OperatingSystemMXBean SYSTEM =
@@ -39,6 +39,7 @@ public final class FreeTime implements AutoCloseable {
 
     private final double share;
     private final Yielding yielding;
+    private final CompilerPriority compiler;
     private final CountDownLatch closed = new CountDownLatch(1);
     private long sampledNanos = System.nanoTime();
     private long usedNanos = SYSTEM.getProcessCpuTime();
@@ -49,8 +50,9 @@ public final class FreeTime implements AutoCloseable {
      * @param sharing how many nodes share the machine
      * @param placeThreads whether threads may be confined to some of the cores
      */
-    public FreeTime(Gathering gathering, int sharing, boolean placeThreads) {
+    public FreeTime(Gathering gathering, int sharing, boolean placeThreads, WorkerPriority priority) {
         this.gathering = gathering;
+        compiler = new CompilerPriority(priority::applyToCompiler);
         share = (double) available / sharing;
         yielding = new Yielding(share);
         Thread.ofPlatform().name("free-time").daemon().start(() -> watch(placeThreads && !limited));
@@ -95,13 +97,13 @@ public final class FreeTime implements AutoCloseable {
         CoreTimes before = times;
         if (Scheduler.IS_LINUX) times = CoreTimes.read(Path.of("/proc/stat"));
         double unused = 1 - used / ((limited ? share : available) * elapsed);
-        gathering.noteIdleShare(times.idleSince(before, allowed));
         gathering.review(Math.min(times.idleSince(before, allowed), unused), share, elapsed);
         boolean crowded = times.leftSince(before, allowed) < MIN_LEFT;
         ThreadPlacement.Use use = placement.use(elapsed);
         boolean contested = times.leftSince(before, placement.requestCores()) < MIN_LEFT_BESIDE_REQUESTS
                 && placement.shareUsed(use) < MIN_OWN_SHARE;
         yielding.review(times.idleSince(before, allowed), use.workers());
+        compiler.review(use.workers());
         placement.place(crowded || contested ? ThreadPlacement.Use.NONE : use);
         keptForRequests = placement.requestCores();
     }

@@ -135,11 +135,6 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
-    public boolean isShortOfTime() {
-        return gathering.coresAreShort();
-    }
-
-    @Override
     public int lingerDivisor() {
         return gathering.lingerDivisor();
     }

@@ -43,7 +43,7 @@ public enum WorkerPriority {
     }
 
     /**
-     * Has the optimising compiler yield. After a start or a failover it has seconds of work, none of which is as urgent as the
+     * Has the optimising compiler yield. After a failover it has seconds of work, none of which is as urgent as the
      * requests and the recovery. The JVM's own option for that would lower the quick compiler's priority too.
      */
     public void applyToCompiler() {

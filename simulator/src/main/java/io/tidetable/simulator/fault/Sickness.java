@@ -62,7 +62,6 @@ public final class Sickness {
         });
         return Fault.toggle(on -> {
             victim.handicaps.workSlowdown = on ? oneIn : 1;
-            victim.handicaps.shortOfTime = on;
             if (!on) endWaits.run();
         });
     }

@@ -106,11 +106,6 @@ final class ProtocolThread implements Host {
 
     /** Machines that pay for their packets are short of time. Otherwise the nodes of a cluster differ. */
     @Override
-    public boolean isShortOfTime() {
-        return server.handicaps.shortOfTime;
-    }
-
-    @Override
     public int lingerDivisor() {
         return world.network.chargesForPackets() ? 1 : 1 << (server.index % 3);
     }

@@ -99,7 +99,6 @@ public final class Server {
         public long mostRowBytes = Long.MAX_VALUE;
 
         public boolean spillDiskIsFull;
-        public boolean shortOfTime;
 
         /** What the fingerprints of idempotency keys may take. */
         public long mostKeyBytes = Long.MAX_VALUE;

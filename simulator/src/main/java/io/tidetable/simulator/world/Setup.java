@@ -42,7 +42,7 @@ public record Setup(
                 Duration.ofMillis(dice.between(500, 1500)),
                 Duration.ofMillis(dice.between(ample ? 1500 : 700, 3000)),
                 Duration.ofNanos(dice.spread(10 * MICRO, 20 * MILLI)),
-                dice.chance(0.75) ? 1 : 2,
+                dice.chance(0.25),
                 (int) dice.spread(32, 1 << 14),
                 dice.spread(leastBytes, 1 << 20),
                 dice.spread(2 * leastBytes, 1 << 20),

@@ -32,7 +32,7 @@ public final class FoundingSettings {
             names = "--interval",
             paramLabel = "TIME",
             converter = Units.Time.class,
-            description = "The time between a new cluster's epochs. Default: 500ms.")
+            description = "A new cluster's longest batch. Default: 500ms.")
     Duration interval = Duration.ofMillis(500);
 
     @Option(names = "--job", paramLabel = "JAR", description = "A new cluster's job. Default: Tidewater.")

@@ -32,10 +32,11 @@ public final class TuningSettings {
     Duration updateLinger = DEFAULTS.updateLinger();
 
     @Option(
-            names = "--commits-per-interval",
-            paramLabel = "1|2",
-            description = "With 2, epochs are half as long, and reads turn stale no sooner.")
-    int commitsPerInterval = DEFAULTS.commitsPerInterval();
+            names = "--exact-batches",
+            paramLabel = "true|false",
+            arity = "1",
+            description = "Whether each batch takes a whole interval, and not half of one while the cluster keeps up.")
+    boolean exactBatches = DEFAULTS.exactBatches();
 
     @Option(
             names = "--range-size",
@@ -142,13 +143,11 @@ public final class TuningSettings {
         if (readableEpochs > Tuning.MAX_READABLE_EPOCHS)
             throw new IllegalArgumentException("readable-epochs must be at most " + Tuning.MAX_READABLE_EPOCHS
                     + ". To read one epoch for longer, take a snapshot");
-        if (commitsPerInterval != 1 && commitsPerInterval != 2)
-            throw new IllegalArgumentException("commits-per-interval must be 1 or 2");
         return new Tuning(
                 suspectAfter,
                 stallAfter,
                 updateLinger,
-                commitsPerInterval,
+                exactBatches,
                 rangeBytes,
                 epochBytes.orElse(memory.scaled(DEFAULTS.epochBytes())),
                 backlogBytes.orElse(memory.scaled(DEFAULTS.backlogBytes())),

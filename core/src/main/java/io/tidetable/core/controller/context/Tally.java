@@ -10,7 +10,7 @@ import java.util.List;
 
 /** What has happened while one controller leads. */
 public final class Tally {
-    private static final int REMEMBERED_EPOCHS = 120;
+    private static final int REMEMBERED_EPOCHS = 240;
     private static final int HOT_KEYS = 8;
 
     long epochs;

@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Drives epochs through their phases, one at a time. {@link InputAdmission} chooses what each takes, and {@link EpochTime}
@@ -87,6 +86,10 @@ public final class EpochCoordinator {
 
     private long tick;
     private long tickNanos;
+
+    /** From the tick before to the last one. */
+    private long batchNanos;
+
     private long openNanos;
     private long preparedNanos;
 
@@ -94,7 +97,6 @@ public final class EpochCoordinator {
             LeaderContext context,
             Freshness freshness,
             Leases leases,
-            BooleanSupplier quickBeat,
             TaskTimes tasks,
             PartitionCosts costs,
             Runnable wake) {
@@ -116,13 +118,14 @@ public final class EpochCoordinator {
         heldWatermarks = new HeldWatermarks(state);
         problems = new EpochProblems(input, time, restore, heldWatermarks);
         tick = context.ports().host().randomLong();
-        beat = new Beat(context.tuning().commitsPerInterval(), quickBeat, context.now());
+        tickNanos = context.now();
+        beat = new Beat(context.now());
     }
 
     /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
     public void advance() {
         long now = context.now();
-        if (phase == Phase.WAITING && freshness.takeCatchUpTick() && now < beat.dueNanos()) beat.tickAtOnce(now);
+        if (phase == Phase.WAITING && freshness.takeCatchUpTick() && now < beat.latestNanos()) beat.tickAtOnce(now);
         if (phase == Phase.WAITING
                 && beat.isDue(now, freshness.awaitsAnswers())
                 && state.layout().staffed()) {
@@ -135,9 +138,10 @@ public final class EpochCoordinator {
     private void gather(long now) {
         phase = Phase.GATHERING;
         justEnded = false;
+        batchNanos = now - tickNanos;
         tickNanos = now;
         beat.ticked(now, state.intervalNanos());
-        requestIds.ticked(beat.dueNanos());
+        requestIds.ticked(beat.latestNanos());
         Set<Peer> owners = Set.copyOf(state.layout().owners());
         // A newcomer is busy loading its code, and has no input before it has a lease.
         reports.ticked(now, member -> owners.contains(member) || leases.mayHaveHeldOne(member));
@@ -148,7 +152,7 @@ public final class EpochCoordinator {
         ToExecutor.Tick message = input.tick(++tick, now);
         orders.sendToOwners(message, tick);
         for (Peer member : reports.asked()) if (!owners.contains(member)) context.send(member, message);
-        context.after(beat.dueNanos() - now, wake);
+        context.after(beat.latestNanos() - now, wake);
     }
 
     public void reported(Peer from, ToController.Report report) {
@@ -197,6 +201,7 @@ public final class EpochCoordinator {
             freshness.holds(reports.byMember(), input.manifest());
             leases.renewAll();
         }
+        if (reports.hasUpdates() || !reports.demands().stream().allMatch(ToController.Demand::bulk)) quicken(now);
         phase = Phase.OPEN;
         openNanos = now;
         early = !state.layout().settled();
@@ -210,6 +215,11 @@ public final class EpochCoordinator {
                 state);
         orders.sendToOwners(message, tick);
         leases.renewOwed();
+    }
+
+    private void quicken(long now) {
+        beat.quicken(state.intervalNanos() - context.tuning().beatNanos(state.intervalNanos()));
+        context.after(Math.max(0, beat.earliestNanos() - now), wake);
     }
 
     /** When the newest committed record of the output with that table number is dropped, at the latest. */
@@ -347,9 +357,8 @@ public final class EpochCoordinator {
     private void finish(boolean caughtUp) {
         phase = Phase.WAITING;
         justEnded = true;
-        beat.ended(context.now());
         if (caughtUp && !state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
-        if (!early) input.took(context.now() - tickNanos, beat.ticksPerInterval(), reports);
+        if (!early) input.took(context.now() - tickNanos, batchNanos, reports);
         leases.renewAll();
     }
 
@@ -376,11 +385,6 @@ public final class EpochCoordinator {
         return input.full();
     }
 
-    /** Whether this is the first half of the time between two epochs, in which a handover of the lead can end before the tick. */
-    public boolean betweenEpochs() {
-        return phase == Phase.WAITING && beat.isEarlyInGap(context.now());
-    }
-
     /** True once after each epoch, and each tick that needed none, if it is asked before the next tick. */
     public boolean takeEnd() {
         boolean ended = justEnded;
@@ -390,7 +394,7 @@ public final class EpochCoordinator {
 
     /** Whether the next tick is as far off as it gets, because an epoch has just ended or epochs have stalled. */
     public boolean hasSlack() {
-        return justEnded || context.now() - beat.dueNanos() > state.intervalNanos();
+        return justEnded || context.now() - beat.latestNanos() > state.intervalNanos();
     }
 
     /** Whether no commit is to be expected soon. */

@@ -21,7 +21,6 @@ public final class Patience {
     private final long memoryNanos;
     private final RecentPeak extra = new RecentPeak();
     private long listenedNanos;
-    private boolean paused;
 
     Patience(Tuning tuning) {
         leastNanos = tuning.suspectAfter().toNanos();
@@ -34,15 +33,7 @@ public final class Patience {
 
     void silenceEnded(long nanos) {
         long mostNanos = MAX_ALLOWANCES * leastNanos;
-        paused |= MARGIN * (double) nanos > (double) leastNanos;
         if (nanos < mostNanos) extendBy(Math.min((long) (MARGIN * (double) nanos), mostNanos) - leastNanos);
-    }
-
-    /** Whether a silence has ended since the last call that came near {@code suspect-after}, or passed it. */
-    public boolean takePause() {
-        boolean any = paused;
-        paused = false;
-        return any;
     }
 
     public void extendBy(long nanos) {

@@ -37,11 +37,6 @@ final class EpochBudget {
         else limited.clear();
     }
 
-    /** Whether all the recent epochs have left input waiting, so that it is more than one hiccup's backlog. */
-    boolean lastingOverload() {
-        return limitedInARow > RECENT;
-    }
-
     long bytes(long onTimeNanos) {
         double targetNanos = Math.max((double) onTimeNanos, 2 * fixedNanos());
         long bytes = 0;

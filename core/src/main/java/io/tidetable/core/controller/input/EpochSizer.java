@@ -15,11 +15,15 @@ final class EpochSizer {
     /** A sender may miss a tick or two. After this many, the next bulk input is another one, whose cost is not known. */
     private static final int BULK_ENDS_AFTER_TICKS = 4;
 
-    /** Keeping up lets an epoch hold no more than this many intervals' input, since the cluster may really have shrunk. */
+    /** No epoch is sized to take more than this many intervals, or to hold more of the input that was carried before. */
     private static final int MAX_INTERVALS = 4;
 
-    /** Under lasting overload reads are stale whatever the size, and longer epochs combine more and pay their fixed cost less often. */
-    private static final int OVERLOAD_INTERVALS = 2;
+    /**
+     * While the cluster is behind, reads are stale whatever the size, and long epochs combine more and pay their fixed cost less
+     * often. But a fault aborts an epoch, so one takes no more than this part of the time since the last.
+     */
+    private static final int UNDISTURBED_DIVISOR = 4;
+
     /** Bulk input that is alone starts with this many ranges a stream. It has a whole interval more before reads turn stale. */
     private static final int FIRST_ALONE_RANGES = 6;
 
@@ -33,6 +37,7 @@ final class EpochSizer {
     /** One interval's live input, when the cluster last kept up. */
     private long carriedBytes;
 
+    private long undisturbedNanos;
     private int calmTicks;
     private int ticksUntilIdle;
     private long ticksWithoutBulk;
@@ -41,6 +46,7 @@ final class EpochSizer {
     EpochSizer(int rangeBytes, boolean fresh) {
         first = StreamQuotas.first(rangeBytes);
         firstAloneBytes = (long) FIRST_ALONE_RANGES * rangeBytes;
+        undisturbedNanos = fresh ? Long.MAX_VALUE / 2 : 0;
         ticksUntilIdle = fresh ? 0 : IDLE_TICKS;
         calmTicks = fresh ? StreamQuotas.MAX_CALM_TICKS : 0;
     }
@@ -52,15 +58,17 @@ final class EpochSizer {
     /** An epoch with all of an outage's backlog would take long, in cold code, and the next fault would abort it. */
     void interrupted() {
         calmTicks = 0;
+        undisturbedNanos = 0;
     }
 
     /**
      * Call when an epoch has committed, or a tick has needed none.
      *
      * @param nanos since the tick
+     * @param batchNanos from the tick before to that tick
      */
     void ended(
-            List<Demand> demands, boolean updates, long nanos, long intervalNanos, int ticksPerInterval, int owners) {
+            List<Demand> demands, boolean updates, long nanos, long intervalNanos, long batchNanos, int owners) {
         List<Demand> liveStreams =
                 demands.stream().filter(demand -> !demand.bulk()).toList();
         List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
@@ -68,11 +76,14 @@ final class EpochSizer {
         calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, StreamQuotas.MAX_CALM_TICKS);
         // A batch with no events, such as one that only sets a stream's state, is no live load.
         ticksUntilIdle = updates || limited || total(liveStreams) > 0 ? IDLE_TICKS : Math.max(0, ticksUntilIdle - 1);
+        undisturbedNanos += Math.max(nanos, intervalNanos / 2);
         long liveBytes = total(liveStreams);
-        if (calmTicks > 1) carriedBytes = liveBytes * ticksPerInterval;
+        if (calmTicks > 1) carriedBytes = liveBytes * intervalNanos / Math.max(batchNanos, intervalNanos / 2);
         if (liveBytes > 0) {
             live.committed(liveBytes, nanos, limited);
-            long targetNanos = live.lastingOverload() ? OVERLOAD_INTERVALS * intervalNanos : intervalNanos;
+            long targetNanos = calmTicks > 0
+                    ? intervalNanos
+                    : Math.clamp(undisturbedNanos / UNDISTURBED_DIVISOR, intervalNanos, MAX_INTERVALS * intervalNanos);
             long budget = Math.max(live.bytes(targetNanos), keepingUpBytes(nanos, intervalNanos));
             liveShare = Math.max(first.liveBytes(), level(liveStreams, budget));
         }

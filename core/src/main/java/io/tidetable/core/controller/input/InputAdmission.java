@@ -166,14 +166,14 @@ public final class InputAdmission {
     }
 
     /** Call when a tick or an epoch has ended, if its length says something of its size. */
-    public void took(long nanos, int ticksPerInterval, Reports reports) {
+    public void took(long nanos, long batchNanos, Reports reports) {
         if (!admitsInput) return;
         sizer.ended(
                 reports.demands(),
                 reports.hasUpdates(),
                 nanos,
                 state.intervalNanos(),
-                ticksPerInterval,
+                batchNanos,
                 state.layout().owners().size());
     }
 

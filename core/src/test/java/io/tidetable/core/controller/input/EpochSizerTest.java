@@ -26,26 +26,33 @@ class EpochSizerTest {
     private double bulkMillisPerMb = 10;
 
     @Test
-    void underOverloadMostEpochsTakeTwoIntervalsAndTheHungryShareWhatTheOthersLeave() {
-        run(100, 0, MB, 2 * ENDLESS, 2 * ENDLESS);
+    void underOverloadMostEpochsTakeFourIntervalsAndTheHungryShareWhatTheOthersLeave() {
+        run(100, 0, MB, 20 * ENDLESS, 20 * ENDLESS);
 
-        assertThat(medianMillis()).isCloseTo(1000, withinPercentage(10));
+        assertThat(medianMillis()).isCloseTo(2000, withinPercentage(10));
         assertThat(taken.get(0).bytes()).isEqualTo(MB);
         assertThat(taken.get(1).bytes()).isEqualTo(taken.get(2).bytes());
     }
 
     @Test
-    void overloadKeepsEpochsToAnIntervalUntilItHasLastedForFive() {
+    void afterAFaultEpochsGrowOnlyWithTheTimeThatPassesWithoutAnother() {
         run(10, 0, 10 * MB);
         sizer.interrupted();
         quotas = sizer.quotas();
-        // These two still have the shares of a cluster that kept up.
-        run(2, 0, MB, 2 * ENDLESS, 2 * ENDLESS);
         epochMillis.clear();
-        run(6, 0, MB, 2 * ENDLESS, 2 * ENDLESS);
+        run(16, 0, MB, 20 * ENDLESS, 20 * ENDLESS);
 
-        assertThat(epochMillis.subList(0, 4)).allMatch(millis -> millis >= 450 && millis <= 550);
-        assertThat(epochMillis.subList(4, 6)).allMatch(millis -> millis >= 900 && millis <= 1100);
+        assertThat(epochMillis.subList(2, 5)).allMatch(millis -> millis >= 450 && millis <= 550);
+        assertThat(epochMillis.getLast()).isCloseTo(2000, withinPercentage(10));
+    }
+
+    @Test
+    void aColdClusterWorksItsFirstBacklogOffInLongEpochs() {
+        run(2, 0);
+        fixedMillis = 600;
+        run(1, 0, 40 * MB);
+
+        assertThat(sizer.quotas().bytes(false)).isEqualTo(80 * MB);
     }
 
     @ParameterizedTest
@@ -55,7 +62,7 @@ class EpochSizerTest {
         sizer.interrupted();
         run(200, 0, 20 * ENDLESS);
 
-        assertThat(medianMillis()).isBetween(millis * 3L / 2, millis * 3L);
+        assertThat(medianMillis()).isBetween(millis * 3L / 2, Math.max(2200, millis * 3L));
     }
 
     @Test
@@ -149,7 +156,7 @@ class EpochSizerTest {
                     .mapToDouble(demand -> (demand.bulk() ? bulkMillisPerMb : 10.0) * (double) demand.bytes() / MB)
                     .sum();
             epochMillis.add(fixedMillis + (long) work);
-            sizer.ended(taken, false, epochMillis.getLast() * MILLI, 500 * MILLI, 1, 5);
+            sizer.ended(taken, false, epochMillis.getLast() * MILLI, 500 * MILLI, 500 * MILLI, 5);
         }
     }
 
