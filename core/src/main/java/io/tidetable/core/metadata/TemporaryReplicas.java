@@ -79,6 +79,16 @@ final class TemporaryReplicas {
                         .toList());
     }
 
+    /** A node that is being replaced may delete its history, so it does not count as a copy again if it returns before the repair. */
+    void giveUp(Peer absentee) {
+        Map.copyOf(byPartition)
+                .forEach((partition, pairs) -> put(
+                        partition,
+                        pairs.stream()
+                                .filter(pair -> !pair.absentee().equals(absentee))
+                                .toList()));
+    }
+
     Set<Integer> partitions() {
         return byPartition.keySet();
     }

@@ -1,5 +1,6 @@
 package io.tidetable.core.metadata;
 
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Grouping;
@@ -59,7 +60,7 @@ final class Transitions {
             case Decision.Drain drain -> state.nodes.drain(drain.node(), drain.draining());
             case Decision.Decommission decommission ->
                 state.nodes.decommission(decommission.node(), decommission.draining());
-            case Decision.Fence fence -> state.nodes.fence(fence.node(), fence.fenced());
+            case Decision.Fence fence -> fence(fence);
             case Decision.FenceKeepingHistory fenceKeepingHistory ->
                 state.nodes.fenceKeepingHistory(fenceKeepingHistory.node(), fenceKeepingHistory.silent());
             case Decision.Await await -> state.nodes.await(await.peer(), await.awaited());
@@ -116,6 +117,12 @@ final class Transitions {
 
     private JobSpec whole(JobSpec job) {
         return omittedJar.map(jar -> new JobSpec(jar, job.parameters())).orElse(job);
+    }
+
+    private void fence(Decision.Fence fence) {
+        state.nodes.fence(fence.node(), fence.fenced());
+        Member replaced = fence.fenced() ? state.member(fence.node()) : null;
+        if (replaced != null) state.partitions.temporaryReplicas.giveUp(replaced.peer());
     }
 
     private void found(Decision.Found found) {

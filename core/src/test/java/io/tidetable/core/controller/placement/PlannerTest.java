@@ -158,6 +158,18 @@ class PlannerTest {
     }
 
     @Test
+    void aReplacedNodeDoesNotCountAsACopyAgainWhenItReturnsBeforeTheRepair() {
+        found(7);
+        int partition = ownedBy("n1").getFirst();
+        decideWithRepairs(new Decision.FenceKeepingHistory("n1", true));
+        decideWithRepairs(new Decision.Fence("n1", true));
+        decideWithRepairs(new Decision.Fence("n1", false));
+
+        assertThat(state.claims(partition)).isEmpty();
+        assertThat(state.needsRepair(partition)).isTrue();
+    }
+
+    @Test
     void aGroupedFailoverIsAFewDecisionsWithTheSameEffect() {
         found(7);
         List<Decision> record = new ArrayList<>(List.of(new Decision.FenceKeepingHistory("n1", true)));
