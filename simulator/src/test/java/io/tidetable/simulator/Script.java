@@ -271,7 +271,7 @@ abstract class Script {
     }
 
     static Setup withoutCheckpoints(int nodes, int partitions) {
-        return setup(nodes, partitions, 2, true, 1 << 20, true, 3600, 1, Patience.USUAL);
+        return setup(nodes, partitions, 2, true, 1 << 20, true, 3600, EXACT, Patience.USUAL);
     }
 
     /** Checkpoints wait for ten minutes, and a file takes many pieces. */
