@@ -122,7 +122,10 @@ public final class Server {
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
                 FreeTime freeTime = new FreeTime(
-                        gathering, config.threads().sharing(), config.threads().placed(), config.threads().workerPriority());
+                        gathering,
+                        config.threads().sharing(),
+                        config.threads().placed(),
+                        config.threads().workerPriority());
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
                 CertificateWatcher certificates =
                         new CertificateWatcher(secrets, identity, certified, this::peers).start(registry);
@@ -151,7 +154,8 @@ public final class Server {
                         own.clientOptions(config.advertised(), tls),
                         registry,
                         config.protocol().memory().processBytes())) {
-            if (parentage instanceof Parentage.Node) memory.prepareHeap(config.protocol().founding().partitions());
+            if (parentage instanceof Parentage.Node)
+                memory.prepareHeap(config.protocol().founding().partitions());
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(
                     new PausableSources(List.of(kafka, feeds)),

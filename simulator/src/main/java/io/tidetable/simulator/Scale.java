@@ -120,7 +120,10 @@ final class Scale implements Caller, AutoCloseable {
 
     /** The client's answer counts as one. */
     double packetsPerUpdate(TrafficMeter.Traffic without, TrafficMeter.Traffic with) {
-        return 1 + (with.meanPackets() - without.meanPackets()) * shape.nodes / (UPDATES_PER_MILLI * (double) BEAT_NANOS / MILLI);
+        return 1
+                + (with.meanPackets() - without.meanPackets())
+                        * shape.nodes
+                        / (UPDATES_PER_MILLI * (double) BEAT_NANOS / MILLI);
     }
 
     @Override

@@ -103,7 +103,8 @@ class KeysAcrossSettingsTest extends SmallEpochs {
         long sentNanos = world.now();
         long position = ((Reply.Saved) send(update)).position();
         answer(leader(), move(events++));
-        world.tuning = withKeyLifetime(withExactBatches(false), LIFETIME.dividedBy(2)).tuning();
+        world.tuning =
+                withKeyLifetime(withExactBatches(false), LIFETIME.dividedBy(2)).tuning();
         restartAll();
         runFor(age.minusNanos(world.now() - sentNanos));
 

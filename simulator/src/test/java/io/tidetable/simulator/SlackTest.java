@@ -124,5 +124,4 @@ class SlackTest extends Script {
         }
         return stale;
     }
-
 }

@@ -101,8 +101,7 @@ final class Controller {
         tasks = new TaskTimes(context, detector);
         var costs = new PartitionCosts(state);
         patienceCopies = new PatienceCopies(context, hiccups, detector.patience());
-        coordinator =
-                new EpochCoordinator(context, freshness, leases, tasks, costs, this::step);
+        coordinator = new EpochCoordinator(context, freshness, leases, tasks, costs, this::step);
         balancer = new Balancer(context, tracker, tasks, costs);
         planner = context.ports().controlLog().hasOneNode()
                 ? Planner.ofOneNode()

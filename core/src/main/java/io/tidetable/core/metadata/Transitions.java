@@ -1,10 +1,10 @@
 package io.tidetable.core.metadata;
 
-import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Grouping;
 import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.wire.Catalog;

@@ -364,7 +364,10 @@ public final class Replicas {
         return replica != null
                 && replica.readable
                 && !replica.spoiled
-                && replica.readableThrough() >= state.recent(context.tuning().epochsIn(2) + 1).getFirst().epoch();
+                && replica.readableThrough()
+                        >= state.recent(context.tuning().epochsIn(2) + 1)
+                                .getFirst()
+                                .epoch();
     }
 
     public List<String> problems() {

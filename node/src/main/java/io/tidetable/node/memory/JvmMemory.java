@@ -85,7 +85,8 @@ final class JvmMemory {
     MemoryLimits.Use use(long rowBytes, long spareRowBytes) {
         long heap = runtime.totalMemory() - runtime.freeMemory();
         long offHeap = anonymousBytes() - (heapIsApart ? 0 : heap) - spareRowBytes;
-        return new MemoryLimits.Use(rowBytes, Math.max(0, offHeap), heap, LiveHeap.bytes(ballastBytes), runtime.maxMemory());
+        return new MemoryLimits.Use(
+                rowBytes, Math.max(0, offHeap), heap, LiveHeap.bytes(ballastBytes), runtime.maxMemory());
     }
 
     /** Measured and not added up, so that it misses no buffer, stack or library. 0 on a system that does not tell. */

@@ -67,8 +67,7 @@ final class EpochSizer {
      * @param nanos since the tick
      * @param batchNanos from the tick before to that tick
      */
-    void ended(
-            List<Demand> demands, boolean updates, long nanos, long intervalNanos, long batchNanos, int owners) {
+    void ended(List<Demand> demands, boolean updates, long nanos, long intervalNanos, long batchNanos, int owners) {
         List<Demand> liveStreams =
                 demands.stream().filter(demand -> !demand.bulk()).toList();
         List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
