@@ -15,8 +15,10 @@ final class IdPage {
     private static final char[] NO_INDEX = {};
 
     long[] entries;
-    /** Open addressing, at most half full: an entry's number plus one. A run has none until it is searched. */
+    /** Open addressing, at most half full: an entry's number plus one. It has the first {@link #indexed} entries. */
     private char[] index;
+
+    private int indexed;
 
     int count;
     long expires;
@@ -38,21 +40,35 @@ final class IdPage {
         index = new char[8];
     }
 
-    /** A run, to which nothing is added. */
-    IdPage(long[] entries) {
+    private IdPage(long firstStamp, long[] entries) {
+        this.firstStamp = firstStamp;
         this.entries = entries;
-        firstStamp = entries[STAMP];
-        count = entries.length / WIDTH;
         index = NO_INDEX;
+    }
+
+    /** For {@link #addAll}. It never grows. */
+    static IdPage unindexed(long firstStamp, int room) {
+        return new IdPage(firstStamp, new long[room * WIDTH]);
+    }
+
+    int room() {
+        return entries.length / WIDTH - count;
+    }
+
+    /** Adds ids without tags, and leaves it to a search to index them. */
+    void addAll(long[] source) {
+        System.arraycopy(source, 0, entries, count * WIDTH, source.length);
+        count += source.length / WIDTH;
     }
 
     void add(long[] source, int at) {
         if (count * WIDTH == entries.length) {
             entries = Arrays.copyOf(entries, 2 * entries.length);
-            makeIndex(2 * index.length);
+            emptyIndex(2 * index.length);
         }
         System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
-        link(count++);
+        count++;
+        fillIndex();
         expires = Math.max(expires, expiresAt(source, at));
         if (source[at + TAG] != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
         strays = RowTag.widen(strays, source[at + TAG]);
@@ -67,9 +83,13 @@ final class IdPage {
         }
     }
 
-    private void makeIndex(int slots) {
+    private void emptyIndex(int slots) {
         index = new char[slots];
-        for (int number = 0; number < count; number++) link(number);
+        indexed = 0;
+    }
+
+    private void fillIndex() {
+        while (indexed < count) link(indexed++);
     }
 
     private void link(int number) {
@@ -79,7 +99,8 @@ final class IdPage {
     }
 
     int find(long high, long low) {
-        if (index.length == 0) makeIndex(4 * Integer.highestOneBit(count));
+        if (index.length == 0) emptyIndex(4 * Integer.highestOneBit(entries.length / WIDTH));
+        fillIndex();
         for (int slot = home(high, low); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
             int at = (index[slot] - 1) * WIDTH;
             if (entries[at + HIGH] == high && entries[at + LOW] == low) return at;
@@ -87,7 +108,7 @@ final class IdPage {
         return -1;
     }
 
-    /** As {@link IdempotencyTable#load}. Not for a run. */
+    /** As {@link IdempotencyTable#load}. Not for an {@link #unindexed} page. */
     int load(long high, long low) {
         return index[home(high, low)];
     }

@@ -26,10 +26,8 @@ import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.frame.FingerprintPage;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -44,8 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An id's life is a number of epochs, without the {@link UncountedEpochs}. Only the latest of those are known, so an id
  * also stays until batch time has gone on by as many intervals.
  *
- * <p>Ids that clients made for themselves are many, and are hardly ever looked for. So an epoch's ids of that kind stay in the array in
- * which a worker has put them, as a run.
+ * <p>Ids that clients made for themselves lie apart, in {@link IdRuns}.
  *
  * <p>An id that stands for a caller's key also goes into the {@link Fingerprints}, where it outlasts its answer.
  */
@@ -100,13 +97,15 @@ public final class IdempotencyTable {
 
         /** The entries that were applied after that committed epoch, behind a {@link #DATE} if there are any. */
         public byte[] encode(long since) {
-            ByteBuffer out = ByteBuffer.allocate((count + 1) * WIDTH * Long.BYTES);
+            int later = 0;
+            for (int at = 0; at < count * WIDTH; at += WIDTH) if (entries[at + STAMP] > since) later++;
+            ByteBuffer out = ByteBuffer.allocate(later == 0 ? 0 : (later + 1) * WIDTH * Long.BYTES);
             for (int at = 0; at < count * WIDTH; at += WIDTH) {
                 if (entries[at + STAMP] <= since) continue;
                 if (out.position() == 0) out.put(dateEntry(untilMillis, 0));
                 for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
             }
-            return Arrays.copyOf(out.array(), out.position());
+            return out.array();
         }
     }
 
@@ -120,17 +119,11 @@ public final class IdempotencyTable {
     /** How fast batch time runs at most, against real time. */
     private static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
 
-    /** Runs stay so much longer, so that most commits need not look at them. */
-    private static final int RUN_SLACK_EPOCHS = 8;
-
     private final double intervalMillis;
     private final Fingerprints fingerprints;
     private final List<IdPage> pages = new ArrayList<>(0);
 
-    /** Oldest first. None expires before the one before it. */
-    private final Deque<IdPage> runs = new ArrayDeque<>(0);
-
-    private long runsExpire;
+    private final IdRuns runs = new IdRuns();
 
     // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
     private @Nullable IdPage openForShort;
@@ -277,12 +270,9 @@ public final class IdempotencyTable {
     }
 
     private void addRun(Applied applied) {
-        var run = new IdPage(applied.entries);
-        long life = applied.runExpires - run.firstStamp;
-        run.untilMillis = applied.timeMillis + (long) Math.ceil(life * intervalMillis);
-        run.expires = runsExpire = Math.max(runsExpire, applied.runExpires);
-        runs.add(run);
-        earliestExpiry = Math.min(earliestExpiry, run.expires + RUN_SLACK_EPOCHS);
+        long life = applied.runExpires - applied.entries[STAMP];
+        runs.add(applied.entries, applied.runExpires, applied.timeMillis + (long) Math.ceil(life * intervalMillis));
+        earliestExpiry = Math.min(earliestExpiry, applied.runExpires);
     }
 
     private void addFingerprint(long[] source, int at, long timeMillis) {
@@ -363,7 +353,7 @@ public final class IdempotencyTable {
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
     public @Nullable Answer find(long high, long low, long leastExpiry) {
-        for (IdPage run : runs.reversed()) {
+        for (IdPage run : runs.pages().reversed()) {
             if (run.expires < leastExpiry) break;
             int at = run.find(high, low);
             if (at >= 0) return answerAt(run.entries, at);
@@ -401,8 +391,8 @@ public final class IdempotencyTable {
             straysInBase = RowTag.widen(straysInBase, page.strays);
         }
         pages.removeIf(over);
-        while (!runs.isEmpty() && over.test(runs.getFirst())) runs.removeFirst();
-        earliestExpiry = runs.isEmpty() ? Long.MAX_VALUE : runs.getFirst().expires + RUN_SLACK_EPOCHS;
+        runs.dropWhile(over);
+        earliestExpiry = runs.earliestExpiry();
         for (IdPage page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
         if (openForShort != null && over.test(openForShort)) openForShort = null;
         if (openForLong != null && over.test(openForLong)) openForLong = null;
@@ -414,7 +404,7 @@ public final class IdempotencyTable {
     }
 
     public List<Slice> slices() {
-        return Stream.concat(pages.stream(), runs.stream())
+        return Stream.concat(pages.stream(), runs.pages().stream())
                 .map(page -> new Slice(page.entries, page.count, page.untilMillis))
                 .toList();
     }

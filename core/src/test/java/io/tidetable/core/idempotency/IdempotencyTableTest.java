@@ -137,6 +137,31 @@ class IdempotencyTableTest {
     }
 
     @Test
+    void aSteadyStreamOfIdsTakesFewPagesAndLittleSpareRoom() {
+        IdempotencyTable idempotency = idempotency();
+        SplittableRandom random = new SplittableRandom(1);
+        List<LogEntry> alive = new ArrayList<>();
+        for (long epoch = 1, id = 0; epoch <= 1000; epoch++) {
+            long now = epoch;
+            List<LogEntry> entries = new ArrayList<>();
+            for (int left = 1 + random.nextInt(12); left > 0; left--) entries.add(entry(id++, epoch));
+            idempotency.add(applied(entries));
+            expire(idempotency, epoch);
+            alive.addAll(entries);
+            alive.removeIf(entry -> entry.expires() < now);
+            for (LogEntry entry : List.of(alive.getFirst(), alive.getLast()))
+                assertThat(idempotency.find(entry.requestHigh(), entry.requestLow(), entry.expires()))
+                        .isEqualTo(answerOf(entry));
+        }
+
+        assertThat(idempotency.slices()).hasSizeLessThan(12);
+        assertThat(idempotency.slices().stream()
+                        .mapToInt(slice -> slice.entries().length / IdEntries.WIDTH)
+                        .sum())
+                .isBetween(alive.size(), alive.size() * 3 / 2);
+    }
+
+    @Test
     void aDeltaHoldsJustTheIdsAppliedSinceAndASliceIgnoresLaterOnes() {
         IdempotencyTable idempotency = idempotency();
         idempotency.add(applied(List.of(entry(1, 5))));
