@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.tidetable.client.RefusedException;
 import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.limits.Intake;
 import io.tidetable.gateway.pipeline.Login;
 import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Call;
@@ -115,6 +116,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (part.decoderResult().isFailure()) throw unreadable(part.decoderResult());
         if (part instanceof HttpRequest head) {
             admit(head, exchange);
+            if (exchange.route() instanceof Route.SendEvents) context.pipeline().get(Intake.class).noteEvents();
             if (awaitsContinue(head)) context.fireChannelRead(new Continue());
         }
         if (part instanceof HttpContent content) exchange.append(content.content());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds a decoder in small slices, and stops at once when paused. One socket read can hold thousands of tiny requests,
- * which take far more memory once decoded.
+ * which take far more memory once decoded. Long pipelines get their slices by {@link FairShares}.
  *
  * <p>A pause leaves further requests in the socket. But a client that writes a whole pipeline before it reads would then
  * wait for ever, so while its replies are stuck, its bytes are read on and held here undecoded.
@@ -28,6 +28,8 @@ public final class Intake extends ChannelDuplexHandler {
     private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
     private final Budget budget;
     private final Rounds rounds;
+    private final FairShares.Share share;
+    private boolean carriesEvents;
     private boolean awaitsRound;
     /** The bytes that have been read wait for the next round. */
     private boolean defers;
@@ -48,7 +50,8 @@ public final class Intake extends ChannelDuplexHandler {
     private boolean endPassedOn;
     private boolean closing;
 
-    public Intake(Budget budget, Rounds rounds) {
+    public Intake(Budget budget, Rounds rounds, FairShares.Share share) {
+        this.share = share;
         this.rounds = rounds;
         this.budget = budget;
     }
@@ -114,6 +117,11 @@ public final class Intake extends ChannelDuplexHandler {
         awaitRound(context);
     }
 
+    /** P6: such a connection never waits for its share, since the cluster does not know of events that it has yet to read. */
+    public void noteEvents() {
+        carriesEvents = true;
+    }
+
     public void setRepliesStuck(ChannelHandlerContext context, boolean stuck) {
         repliesStuck = stuck;
         feed(context);
@@ -166,7 +174,7 @@ public final class Intake extends ChannelDuplexHandler {
     }
 
     private boolean wantsBytes() {
-        return !(paused || rests) || farewell != null || (repliesStuck && !budget.isSpent());
+        return !(paused || rests || share.waits()) || farewell != null || (repliesStuck && !budget.isSpent());
     }
 
     private void giveBack(long bytes) {
@@ -180,6 +188,7 @@ public final class Intake extends ChannelDuplexHandler {
         while (!paused && !defers && !held.isEmpty()) {
             ByteBuf first = held.getFirst();
             boolean whole = first.readableBytes() <= SLICE_BYTES;
+            if (!whole && !carriesEvents && !share.take(() -> feed(context))) break;
             if (whole && charged > 0) giveBack(Math.min(charged, first.capacity()));
             context.fireChannelRead(whole ? held.removeFirst() : first.readRetainedSlice(SLICE_BYTES));
             if (paused || held.isEmpty()) context.fireChannelReadComplete();

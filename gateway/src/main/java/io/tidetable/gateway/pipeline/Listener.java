@@ -21,6 +21,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.Budgets;
+import io.tidetable.gateway.limits.FairShares;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
 import io.tidetable.gateway.limits.Rounds;
@@ -30,6 +31,7 @@ import io.tidetable.gateway.request.RequestMeters;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
 import io.tidetable.net.transport.Transport;
+import io.tidetable.net.transport.Turns;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -55,6 +57,7 @@ public final class Listener {
     private final ChannelGroup served = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<String, Budget> connectionsByPort = new ConcurrentSkipListMap<>();
     private final Map<EventLoop, Rounds> rounds = new ConcurrentHashMap<>();
+    private final Map<EventLoop, FairShares> shares = new ConcurrentHashMap<>();
     private final int maxConnections;
 
     public Listener(
@@ -139,15 +142,16 @@ public final class Listener {
     private void serve(Channel channel, Protocol protocol, List<ChannelHandler> decoders, RequestMeters meters) {
         served.add(channel);
         ChannelPipeline handlers = channel.pipeline();
+        Turns turns = gathering.turnsOf(channel.eventLoop());
         Intake intake = new Intake(
                 budgets.pipelined(),
-                rounds.computeIfAbsent(
-                        channel.eventLoop(), loop -> new Rounds(loop, gathering.turnsOf(loop), gathering::turnNanos)));
+                rounds.computeIfAbsent(channel.eventLoop(), loop -> new Rounds(loop, turns, gathering::turnNanos)),
+                shares.computeIfAbsent(channel.eventLoop(), loop -> new FairShares(loop, turns, System::nanoTime)).newShare());
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
         handlers.addLast(new UnreadReplies(budgets.unread(), intake, protocol), intake);
         decoders.forEach(handlers::addLast);
         handlers.addLast(
-                new Pipeline(intake, gathering.turnsOf(channel.eventLoop()), this::countGathered, budgets, meters));
+                new Pipeline(intake, turns, this::countGathered, budgets, meters));
     }
 
     /** Without rounds, requests that come together are the caller's own batch, and gathering has saved nothing. */

@@ -11,7 +11,6 @@ import io.tidetable.gateway.request.Failure;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,8 @@ final class CommandDecoder extends ChannelInboundHandlerAdapter {
     private static final int KEPT_BYTES = 8 << 10;
     private static final int KEPT_BOUNDS = 64;
     private static final long UNKNOWN = -1;
-    private static final Pattern WORD = Pattern.compile("[^ \t]+");
-    private static final Pattern FROM_A_BROWSER = Pattern.compile("(?is)(POST|Host:)( .*)?|.* HTTP/\\d.*");
+    private static final Pattern FROM_A_BROWSER = Pattern.compile("(?i)(POST|Host:)( |\\z)");
+    private static final Pattern HTTP_VERSION = Pattern.compile("(?i) HTTP/\\d");
 
     private final Channel channel;
     private final Budget uploads;
@@ -131,14 +130,21 @@ final class CommandDecoder extends ChannelInboundHandlerAdapter {
         String padded = new String(bytes, at, lineEnd - at, StandardCharsets.ISO_8859_1);
         String line = padded.trim();
         // A web page can post to this port, and the lines of its body would be taken for commands.
-        if (FROM_A_BROWSER.matcher(line).matches()) throw malformed("this port does not speak HTTP");
+        if (FROM_A_BROWSER.matcher(line).lookingAt() || namesHttp(line)) throw malformed("this port does not speak HTTP");
         if (line.contains("\"") || line.contains("'")) throw malformed("an inline command cannot hold quotes");
         int lineStart = at + padded.indexOf(line);
-        for (Matcher word = WORD.matcher(line); word.find(); )
-            addWord(lineStart + word.start(), lineStart + word.end());
+        for (int from = 0, to = 0; to <= line.length(); to++) {
+            if (to < line.length() && line.charAt(to) != ' ' && line.charAt(to) != '\t') continue;
+            if (to > from) addWord(lineStart + from, lineStart + to);
+            from = to + 1;
+        }
         at = lineEnd + 1;
         if (words > 0) finish(context);
         return true;
+    }
+
+    private static boolean namesHttp(String line) {
+        return line.indexOf('/') >= 0 && HTTP_VERSION.matcher(line).find();
     }
 
     /** Returns false if more bytes are needed. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class IntakeTest {
     private final List<Object> seen = new ArrayList<>();
     private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final List<Runnable> nextTurn = new ArrayList<>();
     private long turnNanos;
     private long turnBeganNanos = System.nanoTime();
     private final Turns turns = new Turns() {
@@ -31,7 +32,7 @@ class IntakeTest {
             task.run();
         }
     };
-    private final Intake intake = new Intake(new Budget(0), new Rounds(channel.eventLoop(), turns, () -> turnNanos));
+    private final Intake intake = new Intake(new Budget(0), new Rounds(channel.eventLoop(), turns, () -> turnNanos), new FairShares(nextTurn::add, turns, () -> 0).newShare());
 
     private final class Socket extends ChannelOutboundHandlerAdapter {
         @Override
@@ -73,6 +74,29 @@ class IntakeTest {
         channel.runPendingTasks();
         assertThat(channel.inboundMessages()).hasSize(4);
         assertThat(channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void aLongPipelineIsDecodedOverSeveralTurnsAndItsSocketAndItsEndWaitMeanwhile() {
+        channel.pipeline().addLast(intake, new Decoder());
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[7 * 2048]));
+        assertThat(channel.config().isAutoRead()).isFalse();
+        channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+        assertThat(seen).hasSize(FairShares.SLICES_PER_TURN).containsOnly("bytes");
+
+        nextTurn.removeFirst().run();
+
+        assertThat(seen).hasSize(8).endsWith("bytes", ChannelInputShutdownEvent.INSTANCE);
+    }
+
+    @Test
+    void postedEventsWaitForNoTurn() {
+        channel.pipeline().addLast(intake, new Decoder());
+        intake.noteEvents();
+
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[7 * 2048]));
+
+        assertThat(seen).hasSize(7);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.Budgets;
+import io.tidetable.gateway.limits.FairShares;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
 import io.tidetable.gateway.limits.Rounds;
@@ -41,7 +42,7 @@ class PipelineTest {
             new Budgets(() -> JobDirectory.EMPTY).jobs());
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Intake intake =
-            new Intake(budgets.pipelined(), new Rounds(ImmediateEventExecutor.INSTANCE, new AtOnce(), () -> 0));
+            new Intake(budgets.pipelined(), new Rounds(ImmediateEventExecutor.INSTANCE, new AtOnce(), () -> 0), new FairShares(Runnable::run, new AtOnce(), () -> 0).newShare());
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake,
             new Pipeline(
