@@ -9,7 +9,7 @@ final class Packets {
     /** The steps in a gathering period. */
     static final int STEPS = 5;
 
-    /** An update among held reads waits less than they do, since it waits again at its node, for a commit group. */
+    /** An update waits less than a read does, since it waits again at its node, for a commit group. */
     private static final int UPDATE_STEPS = 3;
 
     private static final long NOTHING_UNSENT = Long.MAX_VALUE;
@@ -18,9 +18,6 @@ final class Packets {
     static final class Next {
         private final Runnable send;
         private boolean gathers;
-
-        /** A node answers updates once for each commit group, so an extra packet of only updates costs that node little. */
-        private boolean onlyUpdates = true;
 
         private long dueStep = NOTHING_UNSENT;
         private long writtenStep = Long.MIN_VALUE;
@@ -60,7 +57,6 @@ final class Packets {
         boolean held = inStep && packet.gathers && packet.writtenStep >= step - 2 * STEPS;
         if (packet.dueStep == NOTHING_UNSENT) unsent.add(packet);
         packet.dueStep = Math.min(packet.dueStep, held ? heldFromStep + (isUpdate ? UPDATE_STEPS : STEPS) - 1 : step);
-        packet.onlyUpdates &= isUpdate;
         packet.writtenStep = step;
         if (inStep || sendQueued) return;
         sendQueued = true;
@@ -100,11 +96,10 @@ final class Packets {
         int kept = 0;
         for (int i = 0; i < unsent.size(); i++) {
             Next packet = unsent.get(i);
-            if (packet.dueStep > lastStep && !packet.onlyUpdates) {
+            if (packet.dueStep > lastStep) {
                 unsent.set(kept++, packet);
             } else {
                 packet.dueStep = NOTHING_UNSENT;
-                packet.onlyUpdates = true;
                 packet.send.run();
             }
         }

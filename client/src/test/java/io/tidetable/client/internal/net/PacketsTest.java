@@ -53,18 +53,18 @@ class PacketsTest {
     }
 
     @Test
-    void anUpdateWaitsOnlyAmongReads() {
+    void anUpdateWaitsLessThanAReadAloneOrAmongReads() {
         packets.gather(link, true);
-        for (; step < 9; step++) {
+        for (; step < 10; step++) {
             packets.beginStep(step, step);
             packets.expect(true);
             packets.written(link);
             packets.expect(false);
-            if (step >= 3) packets.written(link);
+            if (step >= 4) packets.written(link);
             packets.endStep();
         }
 
-        assertThat(sentAt).containsExactly(0L, 1L, 2L, 5L, 8L);
+        assertThat(sentAt).containsExactly(0L, 3L, 6L, 9L);
     }
 
     private void steps(int count, int stepsPerRequest) {
