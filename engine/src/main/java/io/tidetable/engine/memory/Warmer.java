@@ -33,22 +33,6 @@ public final class Warmer {
         loadsEnd = loads = first + (long) places * Long.BYTES;
     }
 
-    /**
-     * Loads the first three lines of that many bytes and the last three, which is all of up to five lines. A fold of a
-     * wide row uses both its ends. All the bytes must be readable, and the caller must make some use of the result.
-     */
-    public static int loadLines(long address, int bytes) {
-        int last = bytes - 1;
-        int second = Math.min(last, LINE);
-        int third = Math.min(last, 2 * LINE);
-        return Memory.getByte(address)
-                + Memory.getByte(address + second)
-                + Memory.getByte(address + third)
-                + Memory.getByte(address + last - third)
-                + Memory.getByte(address + last - second)
-                + Memory.getByte(address + last);
-    }
-
     public void set(int index, long address) {
         Memory.putLong(first + (long) index * Long.BYTES, address);
     }

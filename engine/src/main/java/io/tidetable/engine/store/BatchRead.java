@@ -5,8 +5,10 @@ import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.engine.memory.Warmer;
+import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.KeyIndex;
+import io.tidetable.engine.store.row.RowHeap;
+import io.tidetable.engine.store.row.Version;
 import io.tidetable.wire.frame.AskedReads;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class BatchRead {
     private final @Nullable KeyIndex[] indexes = new KeyIndex[AskedReads.CAPACITY];
     private final long[] tickets = new long[AskedReads.CAPACITY];
     private final int[] heads = new int[AskedReads.CAPACITY];
+    private final long[] places = new long[AskedReads.CAPACITY];
     private int count;
 
     BatchRead(Scratch scratch) {
@@ -44,6 +47,7 @@ public final class BatchRead {
             }
             loadSlots(batch);
             loadRows(batch);
+            loadEarlierVersions(epoch);
             for (int i = 0; i < count; i++) if (tickets[i] != Gate.REFUSED) answer(batch, i, epoch, timeMillis);
         } finally {
             for (int i = 0; i < entered; i++) if (tickets[i] != Gate.REFUSED) partitions[i].gate.leave(tickets[i]);
@@ -66,13 +70,18 @@ public final class BatchRead {
     }
 
     private void loadSlots(Lookups batch) {
-        Warmer warmer = scratch.warmer;
-        int slots = 0;
+        long sum = 0;
         for (int i = 0; i < count; i++) {
             KeyIndex index = indexes[i];
-            if (index != null) warmer.set(slots++, index.homeSlot((int) batch.hash(reads[i])));
+            if (index != null) sum += index.heap.places().length;
         }
-        warmer.load(slots, 1);
+        scratch.sink += sum;
+        for (int i = 0; i < count; i++) {
+            KeyIndex index = indexes[i];
+            if (index != null)
+                scratch.warmer.add(index.homeSlot((int) batch.hash(reads[i])), KeyIndex.USUAL_PROBE_BYTES);
+        }
+        scratch.warmer.load();
     }
 
     private void loadRows(Lookups batch) {
@@ -80,16 +89,25 @@ public final class BatchRead {
             KeyIndex index = indexes[i];
             heads[i] = index == null ? 0 : index.guess((int) batch.hash(reads[i]));
         }
-        long sum = 0;
         for (int i = 0; i < count; i++) {
             KeyIndex index = indexes[i];
-            if (index != null) sum += index.heap.place(heads[i]);
+            if (index != null) places[i] = index.heap.place(heads[i]);
         }
+        for (int i = 0; i < count; i++)
+            if (heads[i] != 0) scratch.warmer.add(RowHeap.address(places[i], heads[i]), RowHeap.capacityIn(places[i]));
+        scratch.warmer.load();
+    }
+
+    /** A busy row has mostly been changed by an epoch that has yet to commit. */
+    private void loadEarlierVersions(long epoch) {
         for (int i = 0; i < count; i++) {
             KeyIndex index = indexes[i];
-            if (index != null && heads[i] != 0) sum += index.heap.load(heads[i]);
+            if (index == null || heads[i] == 0) continue;
+            long row = RowHeap.address(places[i], heads[i]);
+            int earlier = Version.epoch(row) > epoch ? Chains.before(row) : 0;
+            if (earlier != 0) scratch.warmer.add(index.heap.address(earlier), Memory.SLACK);
         }
-        scratch.sink += sum;
+        scratch.warmer.load();
     }
 
     /** As in {@link Partition#readAt}, the epoch must be held both before and after. */

@@ -4,7 +4,6 @@ import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.RowMemoryError;
 import io.tidetable.engine.memory.StackRoom;
-import io.tidetable.engine.memory.Warmer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -94,12 +93,6 @@ public final class RowHeap {
 
     public static long placeIn(long[] places, int reference) {
         return places[reference >>> SLOT_BITS];
-    }
-
-    /** Brings the ends of a slot into the cache. The caller must make some use of the result. */
-    public long load(int reference) {
-        long place = place(reference);
-        return Warmer.loadLines(address(place, reference), capacityIn(place));
     }
 
     public static int capacityIn(long place) {
