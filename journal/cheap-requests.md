@@ -1,0 +1,72 @@
+# What a request costs, and what is left to cut
+
+## The problem
+
+At 2x Tidewater, reads and updates took 3.5 of the eight cores on an idle AMD machine: 2.25 in the client loops, and 1.25 in the protocol and journal threads. An estimate had put the floor at 1.5.
+
+The figures here are from a virtual Intel Emerald Rapids whose other cores were busy. The same requests take about 2.1 cores there. Its speed varied by a fifth within a run, so variants took turns in one running cluster.
+
+## Counts
+
+Five nodes had 300,000 reads, 75,000 updates and 1.5 million events a second, from 64 readers and 16 moderators. The build was `a7419581`.
+
+| a second | client loops | protocol threads | journal threads |
+| --- | --- | --- | --- |
+| cores | 1.19 | 0.70 | 0.09 |
+| reads of a socket | 92,500 | 7,900 | |
+| writes to a socket | 68,100 | 7,200 | |
+| syncs | | | 900 |
+| times that a thread got a core | 6,400 | 7,600 | 3,900 |
+
+All sockets together sent 187,000 TCP segments a second. So a request has a quarter of a socket's read, a fifth of a write, and a twentieth of a wake-up.
+
+| client loops | share | protocol threads | share |
+| --- | --- | --- | --- |
+| writes, in the kernel | 27% | not for requests: batches of events, lineage, heartbeats, epochs | 42% |
+| reads and polling, in the kernel | 16% | the commit groups' messages and wake-ups | 36% |
+| bare TCP acknowledgements, sent from within reads | 6% | checking and logging updates | 14% |
+| finding and packing rows | 20% | | |
+| Netty | 11% | | |
+| sleeping and waking | 4% | | |
+
+Most leads had been followed already. A read makes no object and is looked up once, in a batch. An owner sends one append to each peer for each commit group. An update crosses threads only as part of its group.
+**Three fifths of a client loop go by the packet, and the number of packets is set by the latency that is allowed.** Each of 320 readers' connections needs a packet each way every 5 ms.
+
+## Fewer packets and wake-ups
+
+One cluster on six cores had the requests of 2x and a million events a second. It changed its variant every 3 s, five times round ([the patch](../experiments/request-switches)). The figures are medians. The p99s are of single seconds, and their noise is 2 ms or more.
+
+| variant | segments a second | client loops | protocol and journal | read p50, ms | read, update p99 |
+| --- | --- | --- | --- | --- | --- |
+| before: a stream of updates leaves each millisecond | 198,000 | 1.31 | 0.79 | 5.3 | 13.3, 17.5 |
+| **updates are held for 3 ms** | 173,000 | 1.23 | 0.74 | 4.8 | 10.8, 17.9 |
+| updates leave just before each commit group | 153,000 | 1.24 | 0.76 | 4.9 | 14.3, 22.0 |
+| *beside the 3 ms:* reads are held for 6 ms | 155,000 | 1.17 | 0.74 | 5.4 | 12.1, 15.7 |
+| reads are held for 7 ms | 142,000 | 1.13 | 0.73 | 5.8 | 13.3, 15.9 |
+| commit groups of 8 ms | 165,000 | 1.26 | 0.70 | 5.1 | 12.4, 18.9 |
+| a loop's turns are 2 ms apart | 169,000 | 1.12 | 0.77 | 5.7 | 14.0, 19.7 |
+| replies are written to the socket past Netty | 170,000 | 1.23 | 0.77 | 4.9 | 11.3, 16.6 |
+
+Only the 3 ms were kept. That change deletes a special case, and by arithmetic adds 1 ms to an update's median and 2 ms to its worst case, while its node gathers.
+The earlier reason for the special case was that an extra packet of updates gets no extra answer. But the node still reads it, and Linux acknowledges the second of two unanswered packets at once.
+
+Each further millisecond of a read's latency buys 0.05 to 0.1 cores, which is about a hundredth of the machine. Read p99 is 7 ms on a quiet machine, and the limit is 10. That margin is worth more than those cores.
+
+## Less work
+
+| change | gain | how it was measured |
+| --- | --- | --- |
+| A source's renames are worked out once for each catalog, and not for each batch of events. | 5% of the protocol threads | Its share of the profile before. |
+| A batch of reads loads its rows in the `Warmer`'s tight loops. | 620 → 545 ns a read | One process read 64 rows at a time among 2.2 million, with its caches spoilt in between. The variants took turns. |
+| It also loads the earlier version of a row that a running epoch has changed. | 545 → 525 ns | The same. Half of the batches asked for the epoch before the newest. |
+| Request ids lie in one page for 16 epochs, and not in one array and one page for each epoch. | See below. | |
+
+## Not built
+
+| idea | why not |
+| --- | --- |
+| A client talks to one node, which forwards | By arithmetic it saves a third of the packets at the same latency. But each read is then copied twice more, and meets the stalls of all five nodes. |
+| A read goes to the owner or the standby, whichever packet leaves first | By arithmetic a quarter of the readers' packets. A standby must then be level, and keep old versions. |
+| The clients of one process share their connections | It would help only the benchmark, whose 80 clients stand for 80 processes. |
+| All clients send at the same moment | A loop would wake less often, but the last request of such a burst would wait for 2 ms or more. |
+| The protocol thread reads the moderators' sockets itself, at each commit group | It would save what the 3 ms save, with no wait. But connections would move between threads by what they send. |
