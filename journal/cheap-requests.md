@@ -56,7 +56,7 @@ Each further millisecond of a read's latency buys 0.05 to 0.1 cores, which is ab
 
 | change | gain | how it was measured |
 | --- | --- | --- |
-| A source's renames are worked out once for each catalog, and not for each batch of events. | 5% of the protocol threads | Its share of the profile before. |
+| A batch of events skips the search for its source's former names if there are none. | 5% of the protocol threads | Its share of the profile before. |
 | A batch of reads loads its rows in the `Warmer`'s tight loops. | 620 → 545 ns a read | One process read 64 rows at a time among 2.2 million, with its caches spoilt in between. The variants took turns. |
 | It also loads the earlier version of a row that a running epoch has changed. | 545 → 525 ns | The same. Half of the batches asked for the epoch before the newest. |
 | Request ids lie in one page for 16 epochs, and not in one array and one page for each epoch. | See below. | |

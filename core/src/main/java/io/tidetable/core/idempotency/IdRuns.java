@@ -28,7 +28,8 @@ final class IdRuns {
         IdPage page = pages.peekLast();
         long expiresBefore = page == null ? 0 : page.expires;
         if (page == null || page.room() < count || stamp < page.firstStamp || stamp >= page.firstStamp + PAGE_EPOCHS) {
-            page = IdPage.unindexed(stamp, Math.clamp(page == null ? 0 : likelyCount(page, stamp), count, PAGE_ENTRIES));
+            page = IdPage.unindexed(
+                    stamp, Math.clamp(page == null ? 0 : likelyCount(page, stamp), count, PAGE_ENTRIES));
             pages.add(page);
         }
         page.addAll(entries);

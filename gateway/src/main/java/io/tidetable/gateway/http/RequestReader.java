@@ -116,7 +116,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (part.decoderResult().isFailure()) throw unreadable(part.decoderResult());
         if (part instanceof HttpRequest head) {
             admit(head, exchange);
-            if (exchange.route() instanceof Route.SendEvents) context.pipeline().get(Intake.class).noteEvents();
+            if (exchange.route() instanceof Route.SendEvents)
+                context.pipeline().get(Intake.class).noteEvents();
             if (awaitsContinue(head)) context.fireChannelRead(new Continue());
         }
         if (part instanceof HttpContent content) exchange.append(content.content());

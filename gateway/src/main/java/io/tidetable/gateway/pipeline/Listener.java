@@ -146,12 +146,12 @@ public final class Listener {
         Intake intake = new Intake(
                 budgets.pipelined(),
                 rounds.computeIfAbsent(channel.eventLoop(), loop -> new Rounds(loop, turns, gathering::turnNanos)),
-                shares.computeIfAbsent(channel.eventLoop(), loop -> new FairShares(loop, turns, System::nanoTime)).newShare());
+                shares.computeIfAbsent(channel.eventLoop(), loop -> new FairShares(loop, turns, System::nanoTime))
+                        .newShare());
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
         handlers.addLast(new UnreadReplies(budgets.unread(), intake, protocol), intake);
         decoders.forEach(handlers::addLast);
-        handlers.addLast(
-                new Pipeline(intake, turns, this::countGathered, budgets, meters));
+        handlers.addLast(new Pipeline(intake, turns, this::countGathered, budgets, meters));
     }
 
     /** Without rounds, requests that come together are the caller's own batch, and gathering has saved nothing. */

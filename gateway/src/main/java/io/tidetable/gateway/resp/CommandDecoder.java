@@ -130,7 +130,8 @@ final class CommandDecoder extends ChannelInboundHandlerAdapter {
         String padded = new String(bytes, at, lineEnd - at, StandardCharsets.ISO_8859_1);
         String line = padded.trim();
         // A web page can post to this port, and the lines of its body would be taken for commands.
-        if (FROM_A_BROWSER.matcher(line).lookingAt() || namesHttp(line)) throw malformed("this port does not speak HTTP");
+        if (FROM_A_BROWSER.matcher(line).lookingAt() || namesHttp(line))
+            throw malformed("this port does not speak HTTP");
         if (line.contains("\"") || line.contains("'")) throw malformed("an inline command cannot hold quotes");
         int lineStart = at + padded.indexOf(line);
         for (int from = 0, to = 0; to <= line.length(); to++) {

@@ -10,17 +10,20 @@ import org.junit.jupiter.api.Test;
 class FairSharesTest {
     private final List<Runnable> atEnd = new ArrayList<>();
     private final List<String> started = new ArrayList<>();
-    private final FairShares shares = new FairShares(Runnable::run, new Turns() {
-        @Override
-        public long begin() {
-            return 0;
-        }
+    private final FairShares shares = new FairShares(
+            Runnable::run,
+            new Turns() {
+                @Override
+                public long begin() {
+                    return 0;
+                }
 
-        @Override
-        public void atEnd(Runnable task) {
-            atEnd.add(task);
-        }
-    }, () -> 0);
+                @Override
+                public void atEnd(Runnable task) {
+                    atEnd.add(task);
+                }
+            },
+            () -> 0);
 
     @Test
     void longPipelinesGetAFewSlicesInEachTurnAndTakeTurns() {

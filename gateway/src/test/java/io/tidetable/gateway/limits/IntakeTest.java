@@ -32,7 +32,10 @@ class IntakeTest {
             task.run();
         }
     };
-    private final Intake intake = new Intake(new Budget(0), new Rounds(channel.eventLoop(), turns, () -> turnNanos), new FairShares(nextTurn::add, turns, () -> 0).newShare());
+    private final Intake intake = new Intake(
+            new Budget(0),
+            new Rounds(channel.eventLoop(), turns, () -> turnNanos),
+            new FairShares(nextTurn::add, turns, () -> 0).newShare());
 
     private final class Socket extends ChannelOutboundHandlerAdapter {
         @Override

@@ -41,8 +41,10 @@ class PipelineTest {
             new Budget(0),
             new Budgets(() -> JobDirectory.EMPTY).jobs());
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final Intake intake =
-            new Intake(budgets.pipelined(), new Rounds(ImmediateEventExecutor.INSTANCE, new AtOnce(), () -> 0), new FairShares(Runnable::run, new AtOnce(), () -> 0).newShare());
+    private final Intake intake = new Intake(
+            budgets.pipelined(),
+            new Rounds(ImmediateEventExecutor.INSTANCE, new AtOnce(), () -> 0),
+            new FairShares(Runnable::run, new AtOnce(), () -> 0).newShare());
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake,
             new Pipeline(
