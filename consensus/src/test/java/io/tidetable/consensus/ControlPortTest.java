@@ -1,5 +1,7 @@
 package io.tidetable.consensus;
 
+import java.util.concurrent.FutureTask;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +59,23 @@ final class ControlPortTest {
                     .contains(Sockets.Distrust.OF_THIS_NODE);
             assertThat(Sockets.mutualTls(context(other, authority)).tryTrust(cluster.address(0)))
                     .contains(Sockets.Distrust.OF_THE_PEER);
+        }
+    }
+
+    /** As one does that refuses a certificate while the caller is still signing. */
+    @Test
+    void aNodeThatHangsUpWithinTheHandshakeIsNotTakenToTrust() throws Exception {
+        X509Bundle authority = authority("own");
+        try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var hangUp = new FutureTask<Void>(() -> {
+                port.accept().close();
+                return null;
+            });
+            Thread.startVirtualThread(hangUp);
+            String address = "127.0.0.1:" + (port.getLocalPort() - Sockets.controlPort("h:0").getPort());
+
+            assertThat(Sockets.mutualTls(context(authority, authority)).tryTrust(address)).contains(Sockets.Distrust.OF_THIS_NODE);
+            hangUp.get();
         }
     }
 

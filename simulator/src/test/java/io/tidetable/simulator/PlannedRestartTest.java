@@ -45,6 +45,22 @@ class PlannedRestartTest extends Script {
     }
 
     @Test
+    void theNextNodeMayRestartOnlyOnceTheStandbysAreLoaded() {
+        trial.clients.start(false);
+        world.timeline.runFor(3 * SECOND);
+        quieten();
+        stop();
+        stopping.handicaps.diskDelayNanos = 10 * MILLI;
+        stopping.handicaps.standbyDelayNanos = 500 * MILLI;
+        stopping.start();
+        within(20, stopping::ready);
+
+        trial.await(() -> status().readyForRestart() ? "" : "the next node may not be restarted");
+
+        assertThat(world.servers).allMatch(server -> server.incarnation().node().standbys().unbuilt() == 0);
+    }
+
+    @Test
     void theCopiesOfANodeThatStaysAwayAreRepaired() {
         stop();
         within(70, () -> repaired);

@@ -21,7 +21,8 @@ import java.util.Map;
  * @param release the controller's
  * @param keysKnownSinceMillis the time since which every partition knows callers' idempotency keys, or 0 if none has forgotten any
  * @param jobs first the job that the figures are about, and then, if that is main, the named jobs
- * @param readyForRestart whether the next node may be restarted: the cluster is healthy, and every node has its share of the partitions
+ * @param readyForRestart whether the next node may be restarted: the cluster is healthy, every node has its share of the partitions, and none
+ *     is still loading standbys, which the next handover would wait for
  */
 public record Status(
         String cluster,

@@ -1,5 +1,6 @@
 package io.tidetable.consensus.net;
 
+import java.net.SocketTimeoutException;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,7 +22,8 @@ public final class Sockets {
 
     public enum Distrust {
         OF_THIS_NODE,
-        OF_THE_PEER
+        OF_THE_PEER,
+        NO_ANSWER
     }
 
     private final @Nullable SSLContext tls;
@@ -45,21 +47,23 @@ public final class Sockets {
     /** Makes a TLS connection to the node's control port, and ends it. It is empty if each trusts the other, or the node is out of reach. */
     public Optional<Distrust> tryTrust(String baseAddress) {
         InetSocketAddress port = controlPort(baseAddress);
-        boolean trustsPeer = false;
+        boolean reached = false;
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(port.getHostString(), port.getPort()), TRIAL_MILLIS);
+            reached = true;
             socket.setSoTimeout(TRIAL_MILLIS);
             SSLSocket secure = secure(Objects.requireNonNull(tls), socket, true);
             secure.startHandshake();
-            trustsPeer = true;
-            // In TLS 1.3, a caller hears only now whether its own certificate was accepted.
+            // In TLS 1.3, a caller may hear only now whether its own certificate was accepted.
             secure.getOutputStream().write(Connection.TRIAL);
             return secure.getInputStream().read() == Connection.TRIAL[0]
                     ? Optional.empty()
                     : Optional.of(Distrust.OF_THIS_NODE);
         } catch (IOException e) {
-            if (trustsPeer) return Optional.of(Distrust.OF_THIS_NODE);
-            return e.getCause() instanceof CertificateException ? Optional.of(Distrust.OF_THE_PEER) : Optional.empty();
+            if (!reached) return Optional.empty();
+            if (e instanceof SocketTimeoutException) return Optional.of(Distrust.NO_ANSWER);
+            // A node that refuses a certificate may hang up before the caller has written the rest of its handshake.
+            return Optional.of(e.getCause() instanceof CertificateException ? Distrust.OF_THE_PEER : Distrust.OF_THIS_NODE);
         }
     }
 

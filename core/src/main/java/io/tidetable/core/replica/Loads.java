@@ -243,6 +243,11 @@ final class Loads {
         return memory.holdsUpOwned();
     }
 
+    /** It is false while standbys wait for memory or for calm, which may never come. */
+    boolean buildsStandbys() {
+        return buildingStandby;
+    }
+
     /** Whether loads that somebody waits for have yet to start or to end. */
     boolean underWay() {
         return !awaited.isEmpty() || running() > (buildingStandby ? 1 : 0);

@@ -41,17 +41,17 @@ record StandbyBudget(Context context, Lease lease, Spilling spilling) {
     }
 
     /** What is left for owned partitions below the level at which standbys go, and so with a margin to where input stops. */
-    RowBudget forOwned(int owned, int standbys, boolean loadsWait) {
+    RowBudget forOwned(int owned, int standbys, boolean loadsWait, boolean building) {
         long rowBytes = lastingBytes();
         long partitionBytes = rowBytes / Math.max(1, owned + standbys);
         long leftBytes = context.host().memoryLeftBytes();
         if (leftBytes > 0)
             leftBytes = Math.min(leftBytes, MAX_ROOM_BYTES) + spilling.spillableBytes() + standbys * partitionBytes;
         // Something else fills it, so handing on its partitions would not help.
-        if (!wouldKeep(-rowBytes)) return new RowBudget(0, partitionBytes, leftBytes, loadsWait);
+        if (!wouldKeep(-rowBytes)) return new RowBudget(0, partitionBytes, leftBytes, loadsWait, building);
         long fits = -rowBytes;
         for (long step = MAX_ROOM_BYTES; step > 0; step /= 2) if (wouldKeep(fits + step)) fits += step;
-        return new RowBudget(fits + standbys * partitionBytes, partitionBytes, leftBytes, loadsWait);
+        return new RowBudget(fits + standbys * partitionBytes, partitionBytes, leftBytes, loadsWait, building);
     }
 
     boolean isShort() {

@@ -94,6 +94,7 @@ public final class CertificateWatcher implements AutoCloseable {
                                 case OF_THIS_NODE ->
                                     "the node at %s does not trust the new certificate: add its authority to authority.pem on all nodes first"
                                             .formatted(peer);
+                                case NO_ANSWER -> "the node at %s has not said yet whether it accepts the new ones".formatted(peer);
                                 case OF_THE_PEER ->
                                     "the new authority.pem lacks the authority of the node at %s: give all nodes their new certificates first"
                                             .formatted(peer);

@@ -134,7 +134,7 @@ public final class StatusReporter {
                         .max()
                         .orElse(0),
                 jobs(state, true, partitions.recovering() > 0 || !fresh),
-                healthy && level,
+                healthy && level && heartbeats.values().stream().noneMatch(beat -> beat.vitals().room().buildsStandbys()),
                 Finalizing.status(state, controlLog.voters()));
     }
 
