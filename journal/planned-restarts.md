@@ -17,6 +17,14 @@ Repair starts after a minute, at a return with an empty disk, or when a second h
 
 Moves went 16 owners and 64 places at a time, which needed ten rounds for a node of five. They now take a third of the node's share a round. Nothing is levelled for load while the node is away.
 
+## What it gives
+
+Five nodes with TLS, 256 partitions and 60,000 rows ran on three busy cores with the quick compiler alone, under 130 HTTP calls a second behind a balancer that asked `/readyz` every second.
+In each restart of the controller's node, the handover took 3.8 s, the process ended after 6.4 s, and the node served again after 10 to 10.5 s. No call failed, and no read was stale.
+`status` allowed the next restart after 30 s, since ownership comes back four partitions a round. Large rows and Tidewater's load were not measured.
+
+`status` also waits until no node is loading standbys. Otherwise the next handover would wait for those loads, and grow with the rows again.
+
 ## Wrong guesses
 
 - The minute first began at the node's removal. In the simulator, a node that handed over and never stopped then kept its partitions moving for ever. It now begins with the handover.
