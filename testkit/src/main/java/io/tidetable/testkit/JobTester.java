@@ -203,6 +203,7 @@ public final class JobTester implements AutoCloseable {
         if (previous != null) {
             var duties = new DutyChange(previous.duties(), catalog.duties(), dropped)
                     .withCopies(previous, catalog)
+                    .withWindows(previous, catalog)
                     .withFields(previous, catalog);
             Optional<String> problem = FieldAnswers.misfit(catalog, dropped)
                     .or(() -> duties.problem(

@@ -106,6 +106,23 @@ class WindowMeetingsTest {
     }
 
     @Test
+    void aWindowCannotChangeItsKindOfTime() {
+        Job timed = job -> {
+            var events = job.source("events");
+            var key = events.key("key");
+            var at = events.integer("value");
+            events.keyBy(key)
+                    .inEventTime(events.eventTime(at, Duration.ZERO), at)
+                    .window("recent", job.table("rows"), MINUTE)
+                    .count("other");
+        };
+        try (var job = new JobTester(COUNTS)) {
+            assertThatThrownBy(() -> job.deploy(timed, Map.of()))
+                    .hasMessageContaining("between batch time and event time");
+        }
+    }
+
+    @Test
     void aWindowMayTakeAnotherSpanIfItsFieldsTakeOtherNames() {
         try (var job = send(new JobTester(COUNTS), 1)) {
             job.deploy(

@@ -37,7 +37,7 @@ public record Duty(Kind kind, String name) {
         RENAMED(false, "a field would be renamed: %s"),
         /** As {@link #RENAMED}, if events that have only the old field are to be refused. */
         REPLACED(false, "a field would be replaced: %s"),
-        /** Named {@code TABLE.WINDOW}. */
+        /** Named {@code TABLE.WINDOW}. No catalog lists it. */
         WINDOW(
                 false,
                 "window '%s' would miss all later events, and its fields would keep their values and no longer fall");

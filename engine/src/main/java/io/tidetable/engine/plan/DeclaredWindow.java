@@ -81,15 +81,10 @@ final class DeclaredWindow implements WindowFields.Site {
 
     @Override
     public IntegerField declare(String field, String measure) {
-        String meaning = "%s over %s%s in steps of %s of %s time"
-                .formatted(
-                        measure,
-                        span.onlyComplete() ? "a complete " : "",
-                        span.length(),
-                        span.step(),
-                        ahead == null ? "batch" : "event");
+        String meaning = "%s over %s%s in steps of %s"
+                .formatted(measure, span.onlyComplete() ? "a complete " : "", span.length(), span.step());
         IntegerField declared = table.integer(field);
-        fields.add(new WindowField(field, name, meaning, true));
+        fields.add(new WindowField(field, name, ahead != null, meaning, true));
         return declared;
     }
 

@@ -19,8 +19,6 @@ public final class Duties {
         for (DeclaredTable table : job.all(DeclaredTable.class))
             if (table.changes != null && table.changes.reachJob()) duties.add(new Duty(Duty.Kind.CHANGES, table.name));
         for (DeclaredSequence stage : job.timing.sequences) duties.add(Duty.stage(stage.table.ownerName(), stage.name));
-        for (DeclaredWindow window : job.timing.windows)
-            duties.add(new Duty(Duty.Kind.WINDOW, window.table.name + "." + window.name));
         return duties.stream()
                 .distinct()
                 .sorted(Comparator.comparing(Duty::kind).thenComparing(Duty::name))

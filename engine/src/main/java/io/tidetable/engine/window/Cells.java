@@ -85,6 +85,10 @@ final class Cells {
         return paneCount;
     }
 
+    int size() {
+        return size;
+    }
+
     int paneCount() {
         return paneCount;
     }
@@ -97,7 +101,7 @@ final class Cells {
         for (int cell = lasts[place(pane)]; cell != NONE; cell = earlier[cell]) sink.add(slots[cell], values[cell]);
     }
 
-    /** Feeds the fewest cells that stand for the pane's, in an order that does not depend on how they came. */
+    /** Feeds the fewest cells that stand for the pane's, by ascending slot. */
     void feedMerged(long pane, Aggregate spare, CellSink sink) {
         int last = lasts[place(pane)];
         if (earlier[last] == NONE) {

@@ -31,14 +31,16 @@ final class Columns {
         return false;
     }
 
-    /** Writes the scratch's cells of those steps as its loose ones, merged. */
+    /** Writes the scratch's cells of those steps as its loose ones, pane by pane, and merged where that pays. */
     CellWriter merge(Scratch scratch, long firstStep, long lastStep) {
         CellWriter out = scratch.loose.clear();
-        for (int i = 0, count = scratch.cells.sort(); i < count; i++) {
-            long pane = scratch.cells.pane(i);
+        Cells cells = scratch.cells;
+        for (int i = 0; i < cells.paneCount(); i++) {
+            long pane = cells.pane(i);
             Column column = withTag(Cells.tagOf(pane));
-            if (column != null && Cells.stepOf(pane) >= firstStep && Cells.stepOf(pane) <= lastStep)
-                scratch.cells.feedMerged(pane, scratch.ofPane(column), out.in(pane));
+            if (column == null || Cells.stepOf(pane) < firstStep || Cells.stepOf(pane) > lastStep) continue;
+            if (cells.size() < column.measure().cellsWorthMerging()) cells.feed(pane, out.in(pane));
+            else cells.feedMerged(pane, scratch.ofPane(column), out.in(pane));
         }
         return out;
     }

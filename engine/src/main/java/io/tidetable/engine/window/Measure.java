@@ -21,6 +21,15 @@ enum Measure {
         };
     }
 
+    /** Fewer cells than this seldom share a slot. */
+    int cellsWorthMerging() {
+        return switch (this) {
+            case COUNT, SUM, MIN, MAX -> 0;
+            case DISTINCT -> Cells.SLOTS;
+            case QUANTILE -> 1024;
+        };
+    }
+
     /** @param value for a distinct count, a hash */
     void cellsOf(long value, CellSink sink) {
         switch (this) {

@@ -28,16 +28,22 @@ public final class WindowChanges {
                 throw refusal(table, field.name(), "an ordinary field", field.describe());
             if (old != null && !old.equals(field.dropped()))
                 throw refusal(table, field.name(), old.describe(), field.describe());
-            for (WindowField other : known)
-                if (other.window().equals(field.window())
-                        && !other.name().equals(field.name())
-                        && WindowFields.tagOf(other.name()) == WindowFields.tagOf(field.name()))
-                    throw WindowFields.clash(field.name(), other.name());
+            for (WindowField other : known) if (other.window().equals(field.window())) checkBeside(field, other);
         }
         for (WindowField field : merged.values())
             if (!field.declared() && declared.contains(field.name()))
                 throw refusal(table, field.name(), field.describe(), "an ordinary field");
         return List.copyOf(merged.values());
+    }
+
+    /** The window's rows may still hold the cells of the other field, and a time of its clock. */
+    private static void checkBeside(WindowField field, WindowField other) {
+        if (field.inEventTime() != other.inEventTime())
+            throw new IllegalArgumentException(
+                    "window '%s' cannot change between batch time and event time: give it a new name"
+                            .formatted(field.window()));
+        if (!other.name().equals(field.name()) && WindowFields.tagOf(other.name()) == WindowFields.tagOf(field.name()))
+            throw WindowFields.clash(field.name(), other.name());
     }
 
     private static IllegalArgumentException refusal(String table, String field, String was, String becomes) {

@@ -60,6 +60,14 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                 named);
     }
 
+    /** Also counts the windows of both jobs. */
+    public DutyChange withWindows(Catalog before, Catalog after) {
+        return new DutyChange(
+                Stream.concat(running.stream(), WindowField.duties(before)).toList(),
+                Stream.concat(next.stream(), WindowField.duties(after)).toList(),
+                named);
+    }
+
     /** Whether the new job has duties, and none of the running job's. */
     public boolean isAnotherJob() {
         return !next.isEmpty() && Collections.disjoint(running, next);

@@ -121,7 +121,8 @@ final class VersionJudge {
                                 .filter(not(idledSinks(next)::contains))
                                 .toList(),
                         next.dropped())
-                .withCopies(before, next.catalog());
+                .withCopies(before, next.catalog())
+                .withWindows(before, next.catalog());
         if (!SourcePlanner.pastOf(state).hadInput() && duties.isAnotherJob()) return Optional.empty();
         // A restore or a table's drop runs a job again that has run, and takes no flags.
         if (next.kind() == NextVersion.Kind.DEPLOY || next.kind() == NextVersion.Kind.ROLLBACK)
