@@ -6,13 +6,11 @@ import io.tidetable.engine.memory.Buffer;
 interface Aggregate extends CellSink {
     void clear();
 
-    /** Adds a cell, and returns whether it could affect the result of any set of cells that has the earlier ones too. */
-    boolean merge(int slot, long value);
-
-    /** What is worth keeping of the value that has just been merged. */
-    default long shortened(long value) {
-        return value;
-    }
+    /**
+     * Adds the cells of the reader's pane. It writes those that could affect the result of any set of cells that has the earlier ones too.
+     * Each kind has its own loop, so that the compiler need not ask for each cell which kind it is.
+     */
+    void absorb(PaneReader in, PaneWriter out);
 
     /** Gives the fewest cells that stand for all which were added, by ascending slot. */
     void drain(CellSink sink);

@@ -125,7 +125,7 @@ final class Cells {
     }
 
     private int place(long pane) {
-        int place = (int) (pane * 0x9e3779b97f4a7c15L >>> 40) & mask;
+        int place = (int) ((pane * 0x9e3779b97f4a7c15L) >>> 40) & mask;
         while (lasts[place] != NONE && keys[place] != pane) place = (place + 1) & mask;
         return place;
     }

@@ -56,7 +56,12 @@ final class Distinct implements Aggregate {
     }
 
     @Override
-    public boolean merge(int slot, long cell) {
+    public void absorb(PaneReader in, PaneWriter out) {
+        while (in.next()) if (merge(in.slot(), in.value())) out.add(in.slot(), shortened(in.value()));
+    }
+
+    /** Returns whether the cell matters. */
+    private boolean merge(int slot, long cell) {
         int value = (int) cell;
         int had = registers[slot];
         if (had == value) return false;
@@ -78,8 +83,7 @@ final class Distinct implements Aggregate {
         return true;
     }
 
-    @Override
-    public long shortened(long value) {
+    private long shortened(long value) {
         return isFew() ? value : value & RANK;
     }
 

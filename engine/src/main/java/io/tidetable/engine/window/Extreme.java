@@ -20,11 +20,16 @@ final class Extreme implements Aggregate {
 
     @Override
     public void add(int slot, long value) {
-        merge(slot, value);
+        merge(value);
     }
 
     @Override
-    public boolean merge(int slot, long value) {
+    public void absorb(PaneReader in, PaneWriter out) {
+        while (in.next()) if (merge(in.value())) out.add(in.slot(), in.value());
+    }
+
+    /** Returns whether the cell matters. */
+    private boolean merge(long value) {
         if (any && !beats(value, best)) return false;
         any = true;
         best = value;

@@ -43,16 +43,16 @@ final class Histogram implements Aggregate {
     }
 
     @Override
-    public void add(int slot, long value) {
-        merge(slot, value);
+    public void absorb(PaneReader in, PaneWriter out) {
+        while (in.next()) add(in.slot(), in.value());
+        in.copyLast(out);
     }
 
     @Override
-    public boolean merge(int slot, long value) {
+    public void add(int slot, long value) {
         if (counts[slot] == 0) used.add(slot);
         counts[slot] += value;
         total += value;
-        return true;
     }
 
     @Override

@@ -30,9 +30,6 @@ final class Packing {
     Aggregate pack(Column column) {
         PaneWriter out = scratch.panes;
         Aggregate total = scratch.ofWindow(column);
-        CellSink covered = (slot, value) -> {
-            if (total.merge(slot, value)) out.add(slot, total.shortened(value));
-        };
         for (long pane; (pane = Math.max(packed.pane(), loggedPane())) >= Cells.pane(column.tag(), 0); ) {
             long step = Cells.stepOf(pane);
             if (Cells.tagOf(pane) != column.tag() || step < firstStep) {
@@ -41,7 +38,13 @@ final class Packing {
                 continue;
             }
             out.start(pane);
-            feed(pane, scratch.ofPane(column), step <= lastStep ? covered : out);
+            PaneReader cells = pane == loggedPane() ? withLog(pane, scratch.ofPane(column)) : packed;
+            if (step <= lastStep) {
+                total.absorb(cells, out);
+            } else {
+                cells.skip();
+                cells.copyLast(out);
+            }
             if (out.end()) next = Math.min(next, step <= lastStep ? steps.leaves(step) : steps.enters(step));
         }
         return total;
@@ -51,19 +54,21 @@ final class Packing {
         return logged == 0 ? PaneReader.END : scratch.cells.pane(logged - 1);
     }
 
-    private void feed(long pane, Aggregate spare, CellSink sink) {
-        if (pane != loggedPane()) {
-            packed.feed(sink);
-            return;
-        }
+    /** The log's cells of that pane, merged with the packed ones. */
+    private PaneReader withLog(long pane, Aggregate spare) {
         logged--;
-        if (pane != packed.pane()) {
-            scratch.cells.feedMerged(pane, spare, sink);
-            return;
+        PaneWriter joined = scratch.joined;
+        joined.clear();
+        joined.start(pane);
+        if (pane == packed.pane()) {
+            spare.clear();
+            packed.feed(spare);
+            scratch.cells.feed(pane, spare);
+            spare.drain(joined);
+        } else {
+            scratch.cells.feedMerged(pane, spare, joined);
         }
-        spare.clear();
-        packed.feed(spare);
-        scratch.cells.feed(pane, spare);
-        spare.drain(sink);
+        joined.end();
+        return new PaneReader(joined.toArray());
     }
 }

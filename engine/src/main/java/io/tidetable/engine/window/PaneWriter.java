@@ -36,12 +36,23 @@ final class PaneWriter implements CellSink {
 
     @Override
     public void add(int next, long value) {
-        if (size + ROOM > bytes.length) bytes = Arrays.copyOf(bytes, 2 * bytes.length);
-        if (!started) size = Packed.putVarint(bytes, size, written - pane);
-        started = true;
+        prepare(0);
         size = Packed.putVarint(bytes, size, 1L + next - slot);
         size = Packed.putVarint(bytes, size, Packed.zigzag(value));
         slot = next;
+    }
+
+    /** Gives the pane all its cells at once. */
+    void addPacked(byte[] cells, int from, int length) {
+        prepare(length);
+        System.arraycopy(cells, from, bytes, size, length);
+        size += length;
+    }
+
+    private void prepare(int length) {
+        if (size + length + ROOM > bytes.length) bytes = Arrays.copyOf(bytes, 2 * (bytes.length + length));
+        if (!started) size = Packed.putVarint(bytes, size, written - pane);
+        started = true;
     }
 
     /** Returns whether the pane has any cell. If not, it is left out. */

@@ -10,6 +10,7 @@ final class Scratch {
     final Cells cells = new Cells();
     final CellWriter loose = new CellWriter();
     final PaneWriter panes = new PaneWriter();
+    final PaneWriter joined = new PaneWriter();
     final Buffer summaries = new Buffer();
     final Summary summary = new Summary();
 

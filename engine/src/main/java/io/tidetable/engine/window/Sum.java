@@ -21,15 +21,15 @@ final class Sum implements Aggregate {
     }
 
     @Override
-    public void add(int slot, long value) {
-        merge(slot, value);
+    public void absorb(PaneReader in, PaneWriter out) {
+        while (in.next()) add(in.slot(), in.value());
+        in.copyLast(out);
     }
 
     @Override
-    public boolean merge(int slot, long value) {
+    public void add(int slot, long value) {
         if (slot == LOW) low += value;
         else high += value;
-        return true;
     }
 
     @Override
