@@ -152,7 +152,7 @@ final class Differences {
     }
 
     private static long packedBytes(int rest, long field) {
-        return (rest * Memory.getInt(field + VARYING_COUNT) + Byte.SIZE - 1) >> 3;
+        return ((long) rest * Memory.getInt(field + VARYING_COUNT) + Byte.SIZE - 1) >> 3;
     }
 
     /** Points a slot at a copy of the model's start, and returns where the rest goes. */
