@@ -7,19 +7,21 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 
+from . import network
 from .cluster import Cluster, now
 from .probes import Probes
 from .redis_reads import RedisReads
 
 SLOW_SYNC = r"""
 #include <stdio.h>
+#include <stdlib.h>
 #include <unistd.h>
 #include <sys/syscall.h>
 static void dawdle(void) {
-  char name[4200]; int ms = 0;
+  char name[4200]; int ms = 0, one_in = 1;
   snprintf(name, sizeof name, FOLDER "/slow-%d", getpid());
   FILE *f = fopen(name, "r");
-  if (f) { if (fscanf(f, "%d", &ms) == 1) usleep(ms * 1000); fclose(f); }
+  if (f) { if (fscanf(f, "%d %d", &ms, &one_in) == 2 && random() % one_in == 0) usleep(ms * 1000); fclose(f); }
 }
 int fsync(int fd) { dawdle(); return syscall(SYS_fsync, fd); }
 int fdatasync(int fd) { dawdle(); return syscall(SYS_fdatasync, fd); }
@@ -44,7 +46,7 @@ class Weather:
         self.cluster, self.probes, self.dice, self.trickle = cluster, probes, dice, trickle
         self.start, self.until = now(), now() + seconds
         self.redis = redis
-        self.touches, self.notes = [], []
+        self.touches, self.notes, self.sick = [], [], []
 
     def beats(self, gap: Callable[[], float]) -> Iterator[None]:
         at = self.start + 1
@@ -110,22 +112,51 @@ class Weather:
             self.cluster.launch(node)
             self.notes.append(f"{node} stopped in {touch['seconds']:.1f} s, ready {self.cluster.await_health(120, 'ready_for_restart')} s later")
 
-    def slow_cpu(self) -> None:
-        node = self.anyone(but=[self.probes.status["controller"]])
+    def sicken(self, node: str = "") -> str:
+        """Notes that the node is sick until the end. By default it is any but the controller."""
+        node = node or self.anyone(but=[self.probes.status["controller"], *self.sick])
         self.touch(node, self.until - now())
-        for _ in self.beats(lambda: 0.1):
+        self.sick.append(node)
+        return node
+
+    def slow_cpu(self, period: float = 0.1) -> None:
+        node = self.sicken()
+        for _ in self.beats(lambda: period):
             self.cluster.send(node, signal.SIGSTOP)
-            time.sleep(0.09)
+            time.sleep(period - 0.01)
             self.cluster.send(node, signal.SIGCONT)
 
-    def slow_disk(self, millis: int) -> None:
-        node = self.anyone(but=[self.probes.status["controller"]])
-        self.touch(node, self.until - now())
-        flag = f"{self.cluster.dir}/slow-{self.cluster.nodes[node]['pid']}"
+    def starved_node(self) -> None:
+        self.slow_cpu(0.03)
+
+    def slow_disk(self, millis: int, one_in: int = 1, node: str = "") -> None:
+        flag = f"{self.cluster.dir}/slow-{self.cluster.nodes[self.sicken(node)]['pid']}"
         with open(flag, "w") as file:
-            file.write(str(millis))
+            file.write(f"{millis} {one_in}")
         time.sleep(self.until - now())
         os.remove(flag)
+
+    def stuttering_disk(self) -> None:
+        self.slow_disk(400, 50)
+
+    def hung_controller_disk(self) -> None:
+        self.slow_disk(20_000, node=self.probes.status["controller"])
+
+    def lossy_node(self, node: str = "") -> None:
+        with network.losing(network.of_node(self.cluster.nodes[self.sicken(node)]), 10):
+            time.sleep(self.until - now())
+
+    def lossy_controller(self) -> None:
+        self.lossy_node(self.probes.status["controller"])
+
+    def dead_link(self) -> None:
+        with network.losing(network.of_link(self.cluster.nodes[self.sicken()], self.cluster.nodes[self.sicken()]), 100):
+            time.sleep(self.until - now())
+
+    def crash_loop(self) -> None:
+        node = self.sicken()
+        for _ in self.beats(lambda: 6):
+            self.bounce(node)
 
     def zone(self, silent: bool = False) -> None:
         nodes, zones = self.probes.status["nodes"], {}

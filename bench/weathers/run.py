@@ -1,5 +1,6 @@
 """Runs one weather under a checked load, and prints its figures."""
 import argparse
+import collections
 import json
 import os
 import random
@@ -19,6 +20,18 @@ WARMUP = 5
 
 def quantile(values: list[float], q: float) -> float:
     return sorted(values)[min(len(values) - 1, int(q * len(values)))] if values else float("nan")
+
+
+def sickness(weather: Weather, probes: Probes, seen: list[dict]) -> dict:
+    """A second misses the levels if over 5% of its probes are stale, fail or take over 100 ms."""
+    seconds = collections.defaultdict(list)
+    for p in seen:
+        seconds[int(p["at"] - weather.start)].append(p["stale"] or p["code"] not in (200, 404) or p["took"] > 0.1)
+    during = [(at - weather.start, status) for at, status in probes.statuses if at < weather.until]
+    fenced = [(round(at, 1), n["id"]) for at, status in during for n in status["nodes"] if n["state"] == "slow"]
+    return dict(sick=weather.sick, fenced=sorted({node for _, node in fenced}), first_fenced_s=fenced[0][0] if fenced else None,
+                levels_back_s=max((second + 1 for second, bad in seconds.items() if sum(bad) > 0.05 * len(bad)), default=0),
+                named=[line for line in during[-1][1]["problems"] if set(re.findall(r"\w+", line)) & set(weather.sick)])
 
 
 def run(cluster: Cluster, name: str, options: argparse.Namespace) -> bool:
@@ -63,7 +76,7 @@ def run(cluster: Cluster, name: str, options: argparse.Namespace) -> bool:
     millis = lambda some, q: round(1000 * quantile([p["took"] for p in some], q), 1)
     text = open(f"{cluster.dir}/bench.json").read()
     report = json.loads(text) if '"whole_run"' in text else None
-    figures = dict(weather=name, nodes=cluster.count, faults=len(weather.touches), **redis_figures)
+    figures = dict(weather=name, nodes=cluster.count, faults=len(weather.touches), **sickness(weather, probes, seen), **redis_figures)
     if report:
         whole, requests = report["whole_run"], report["requests"]
         figures.update(
