@@ -8,6 +8,7 @@ import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.JobActivity;
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToDetour;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.message.ToHotRowCache;
 import io.tidetable.core.message.ToLog;
@@ -183,6 +184,7 @@ final class Roles {
                 if (message instanceof ToLog.Fenced) epochs.executor.advance();
             }
             case ToReplicator message -> rows.replicator.receive(from, message);
+            case ToDetour message -> router.receive(from, message);
             case ToProbe message -> probes.receive(from, message);
             case ToHotRowCache.Borrow borrow -> router.handle(borrow.read(), reading.hotRowCache.borrower(from));
             case ToHotRowCache.Lent lent -> reading.hotRowCache.lent(lent.reply());

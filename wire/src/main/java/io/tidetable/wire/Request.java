@@ -502,6 +502,19 @@ public sealed interface Request {
     }
 
     /**
+     * An update for another node to pass on, since its sender cannot reach the owner of that partition. It is answered as the owner
+     * answers. Its time limit is on the clock of the node that is asked.
+     */
+    @Tag(0x6a22)
+    @Since(Format.V8)
+    record Detour(int partition, Update update) implements Request {
+        @Override
+        public long id() {
+            return update.id();
+        }
+    }
+
+    /**
      * A delete whose sender knows that its table has been dropped or replaced. Such a table takes no other write, because any other
      * sender means the table that has the name now.
      */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidetable.core.ingest.IngestService;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToDetour;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.read.EpochWaits;
 import io.tidetable.core.read.HotRowCache;
@@ -17,6 +18,7 @@ import io.tidetable.core.scan.OutputReads;
 import io.tidetable.core.scan.Queries;
 import io.tidetable.core.scan.Scans;
 import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.core.wal.Updates;
 import io.tidetable.wire.ReadOptions;
@@ -47,6 +49,7 @@ public final class RequestRouter {
     private final ClusterMaps maps;
     private final MemberWaits memberWaits;
     private final WitnessGate gate;
+    private final Detours detours;
 
     public RequestRouter(
             Context context,
@@ -71,6 +74,7 @@ public final class RequestRouter {
         keys = new KeyTransfers(context, reads, updates);
         maps = new ClusterMaps(context.state(), reads);
         memberWaits = new MemberWaits(context, reads, maps);
+        detours = new Detours(context, lease, this::handle);
         standbys = new StandbyMap(context);
         epochWaits = new EpochWaits(context.state(), reads);
         gate = new WitnessGate(context, lease, this::route);
@@ -83,6 +87,10 @@ public final class RequestRouter {
     /** As {@link io.tidetable.core.spi.UpdateIntake#offer}. */
     public void update(ByteBuf in, int at, int length, Caller caller) {
         updates.submit(in, at, length, caller, updateCheck);
+    }
+
+    public void receive(Peer from, ToDetour message) {
+        detours.receive(from, message);
     }
 
     public void handle(Request request, Caller caller) {
@@ -98,6 +106,7 @@ public final class RequestRouter {
             case Request.ReadOutput read -> read.cluster();
             case Request.Update update -> update.cluster();
             case Request.DeleteDropped delete -> delete.update().cluster();
+            case Request.Detour detour -> detour.update().cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
             case Request.ProgressReport mark -> mark.cluster();
@@ -188,6 +197,11 @@ public final class RequestRouter {
                 RequestChecks.stream(mark.source(), mark.stream(), view.catalog());
                 RequestChecks.liveSource(mark.source(), view.catalog());
                 yield () -> ingest.progressReport(mark, caller);
+            }
+            case Request.Detour detour -> {
+                RequestChecks.place(0, detour.partition(), view);
+                boolean mayRead = caller.mayRead(Detours.tableOf(detour.update(), view));
+                yield () -> detours.pass(detour, mayRead, caller);
             }
             case Request.Leave leave -> () -> ingest.leave(leave, caller);
             case Request.ScanKeys scan -> {

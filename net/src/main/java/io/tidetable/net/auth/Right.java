@@ -37,7 +37,7 @@ public enum Right {
                     Request.GetUsage _,
                     Request.GetMetrics _,
                     Request.GetStatus _ -> Optional.of(READ);
-            case Request.Update _, Request.DeleteDropped _ -> Optional.of(UPDATE);
+            case Request.Update _, Request.Detour _, Request.DeleteDropped _ -> Optional.of(UPDATE);
             case Request.Produce batch when togglesResends(batch) -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case AdminRequest _,

@@ -52,7 +52,7 @@ public final class RequestMeters {
         return switch (request) {
             case Request.Read read -> read.options().copy() == ReadOptions.Copy.STANDBY ? standbyReads : reads;
             case Request.ReadRows _ -> reads;
-            case Request.Update _ -> updates;
+            case Request.Update _, Request.Detour _ -> updates;
             case Request.Produce _ -> batches;
             default -> others;
         };

@@ -35,6 +35,7 @@ final class TableRights {
                 !listed.targets().isEmpty() && listed.targets().stream().allMatch(target -> mayOn.test(target.table()));
             case Request.ReadOutput read -> mayOn.test(read.table());
             case Request.Update update -> mayOn.test(tableOf(update));
+            case Request.Detour detour -> mayOn.test(tableOf(detour.update()));
             case Request.Produce batch -> mayOn.test(importedBy(batch.source(), catalog));
             case Request.ProgressReport report -> mayOn.test(importedBy(report.source(), catalog));
             // These tell and change nothing, and a scan or an import needs them.

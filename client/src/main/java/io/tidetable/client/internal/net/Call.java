@@ -188,6 +188,7 @@ public abstract class Call<T> implements Exchange {
     @Override
     public final void onLost(boolean written, String why) {
         dispatcher.links().suspect(address, System.nanoTime());
+        if (isUpdate()) dispatcher.reach().doubt(address, System.nanoTime());
         if (written) lostEndNanos = tryEndNanos;
         if (!ended) onDoubt(written, why);
     }

@@ -33,6 +33,7 @@ public final class Dispatcher {
     private final HotRows hotRows = new HotRows();
     private final ReadHedges readHedges = new ReadHedges();
     private final RetryBudget retryBudget = new RetryBudget();
+    private final Reach reach = new Reach(this);
     private final Standbys standbys = new Standbys(this);
     private final MapFetcher maps = new MapFetcher(this);
     private final Lookouts lookouts = new Lookouts(this);
@@ -178,6 +179,10 @@ public final class Dispatcher {
 
     public ReadHedges readHedges() {
         return readHedges;
+    }
+
+    Reach reach() {
+        return reach;
     }
 
     RetryBudget retryBudget() {

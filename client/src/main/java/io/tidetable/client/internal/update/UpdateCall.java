@@ -90,7 +90,7 @@ public abstract class UpdateCall extends RowCall<Saved> {
             identity = new Update.Identity(
                     PROCESS_ID, LAST_ID.incrementAndGet(), dispatcher.view().epoch(), false);
         }
-        return owner;
+        return Catalog.isReplaced(row.table()) ? owner : wayTo(owner, now);
     }
 
     @Override
@@ -115,7 +115,7 @@ public abstract class UpdateCall extends RowCall<Saved> {
     }
 
     private Request addressed(Request.Update request) {
-        return Catalog.isReplaced(row.table()) ? new Request.DeleteDropped(request) : request;
+        return Catalog.isReplaced(row.table()) ? new Request.DeleteDropped(request) : onItsWay(request);
     }
 
     private Request.Update plain(long id) {
