@@ -51,8 +51,11 @@ public final class CatchUp {
 
     /** Call several times a second. */
     public void beat() {
-        // A node may be fenced for its disk, so it fetches nothing until that is over.
-        boolean fenced = state.nodes().fenced().contains(context.self().name());
+        // A fenced node gets no place back. Walking its histories again and again would only keep it from showing that it is well.
+        if (state.nodes().fenced().contains(context.self().name())) {
+            whole.clear();
+            return;
+        }
         BitSet claimed = claimed();
         whole.and(claimed);
         claimed.andNot(whole);
@@ -63,14 +66,13 @@ public final class CatchUp {
             claimed.clear(turn);
             chunks += replicator.own(turn).size();
             if (replicator.holdsWhole(turn)) whole.set(turn);
-            else if (!fenced) begin(turn);
+            else begin(turn);
         }
         if (whole.isEmpty() || context.now() - reportedNanos < state.intervalNanos() / 2) return;
         reportedNanos = context.now();
         BitSet levelled = new BitSet();
         whole.stream().filter(level).forEach(levelled::set);
         context.tellController(new ToController.CaughtUp(whole.toByteArray(), levelled.toByteArray()));
-        if (fenced) whole.clear();
     }
 
     /** Claims arise only with new terms, so a node that has none need not look at the partitions between those. */

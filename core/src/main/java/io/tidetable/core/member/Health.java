@@ -16,7 +16,7 @@ public final class Health {
     private final Context context;
     private final DiskProbe disk;
 
-    /** Those of about the last check period, oldest first. */
+    /** Those of about the last two check periods, oldest first. */
     private final Deque<Reading> readings = new ArrayDeque<>();
 
     public Health(Context context, DiskProbe disk) {
@@ -32,7 +32,7 @@ public final class Health {
         return new ToController.Vitals(
                 now.pausedNanos - start.pausedNanos,
                 now.delayedNanos - start.delayedNanos,
-                context.waits().report(now.nanos),
+                context.waits().report(heldUpNanos(now), now.nanos),
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
                 lacksJob,
@@ -42,9 +42,29 @@ public final class Health {
 
     private Reading checkPeriodBefore(Reading now) {
         readings.add(now);
+        long periodNanos = context.tuning().roundNanos();
         Reading start = readings.getFirst();
-        while (now.nanos - readings.getFirst().nanos >= context.tuning().roundNanos()) start = readings.removeFirst();
+        while (now.nanos - readings.getFirst().nanos >= 2 * periodNanos) start = readings.removeFirst();
+        // A long pause leaves no other reading, and is measured from this one.
+        if (!start.equals(readings.getFirst())) readings.addFirst(start);
+        for (Reading reading : readings) if (now.nanos - reading.nanos >= periodNanos) start = reading;
         return start;
+    }
+
+    /**
+     * By how much this node's protocol thread may have delayed an answer, on average. A delay holds up its share of a check period's
+     * answers, each by the whole delay at most. Peers tell of a delay a little later, so this looks further back than they do.
+     */
+    private long heldUpNanos(Reading now) {
+        long periodNanos = context.tuning().roundNanos();
+        double squares = 0;
+        Reading last = readings.getFirst();
+        for (Reading reading : readings) {
+            double nanos = (double) (reading.delayedNanos - last.delayedNanos);
+            if (now.nanos - reading.nanos < periodNanos * 3 / 2) squares += nanos * nanos;
+            last = reading;
+        }
+        return (long) (squares / periodNanos);
     }
 
     /** A healthy link's acknowledgements can be late too, so short waits are not worth a mention. */

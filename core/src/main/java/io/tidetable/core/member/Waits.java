@@ -70,7 +70,7 @@ public final class Waits {
         return tally == null ? 0 : sum(tally.answers);
     }
 
-    ToController.Waited report(long now) {
+    ToController.Waited report(long heldUpNanos, long now) {
         slide(now);
         tallies.values().removeIf(tally -> sum(tally.answers) == 0);
         List<ToController.Stall> late = new ArrayList<>(0);
@@ -79,7 +79,7 @@ public final class Waits {
             long meanNanos = sum(tally.lateNanos) / (sum(tally.answers) + 1);
             if (meanNanos >= LEAST_NANOS) late.add(new ToController.Stall(peer, meanNanos));
         });
-        return new ToController.Waited(late, sum(writtenBytes));
+        return new ToController.Waited(late, heldUpNanos, sum(writtenBytes));
     }
 
     private void slide(long now) {

@@ -104,10 +104,11 @@ public sealed interface ToController extends Message {
      * What a node has waited for in the last check period.
      *
      * @param late by how much each member's answers were late, on average. The node itself stands for its disk.
+     * @param heldUpNanos how much of that, and of others' waits for it, its own protocol thread may have caused
      * @param writtenBytes how much its disk was given to write
      */
-    record Waited(List<Stall> late, long writtenBytes) {
-        public static final Waited NONE = new Waited(List.of(), 0);
+    record Waited(List<Stall> late, long heldUpNanos, long writtenBytes) {
+        public static final Waited NONE = new Waited(List.of(), 0, 0);
     }
 
     /** Messages to that member, or its answers, have been held up for so long. */

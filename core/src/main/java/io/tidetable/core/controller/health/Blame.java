@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleBiFunction;
 
 /** A wait has two ends, and either may be its cause. This finds few nodes that explain all the waits. */
 final class Blame {
@@ -24,21 +25,20 @@ final class Blame {
     private Blame() {}
 
     /**
-     * Gives each wait to one of its ends. The node at the most ends takes all its waits, and so on with the rest.
+     * Gives each wait to one of its ends. The node whose waits weigh the most takes them all, and so on with the rest. Between
+     * equals, the node that was waited for is blamed.
      *
-     * @param first what outranks the number of ends; the greatest node is blamed
-     * @param amongEquals what decides otherwise. After it, the node that was waited for is blamed.
+     * @param first what outranks the weight; the greatest node is blamed
+     * @param weight how much a wait speaks against that end
      */
-    static Map<Peer, List<Wait>> assign(List<Wait> waits, Comparator<Peer> first, Comparator<Peer> amongEquals) {
+    static Map<Peer, List<Wait>> assign(List<Wait> waits, Comparator<Peer> first, ToDoubleBiFunction<Wait, Peer> weight) {
         Map<Peer, List<Wait>> blamed = new LinkedHashMap<>();
         List<Wait> left = new ArrayList<>(waits);
         while (!left.isEmpty()) {
-            Map<Peer, Integer> ends = new LinkedHashMap<>();
-            left.forEach(wait -> ends.merge(wait.to, 1, Integer::sum));
-            left.forEach(wait -> ends.merge(wait.from, 1, Integer::sum));
-            Peer worst = Collections.max(
-                    ends.keySet(),
-                    first.thenComparing(node -> ends.getOrDefault(node, 0)).thenComparing(amongEquals));
+            Map<Peer, Double> sums = new LinkedHashMap<>();
+            left.forEach(wait -> sums.merge(wait.to, weight.applyAsDouble(wait, wait.to), Double::sum));
+            left.forEach(wait -> sums.merge(wait.from, weight.applyAsDouble(wait, wait.from), Double::sum));
+            Peer worst = Collections.max(sums.keySet(), first.thenComparing(node -> sums.getOrDefault(node, 0.0)));
             blamed.put(worst, left.stream().filter(wait -> wait.touches(worst)).toList());
             left.removeIf(wait -> wait.touches(worst));
         }

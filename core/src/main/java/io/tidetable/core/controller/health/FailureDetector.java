@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -57,8 +58,15 @@ public final class FailureDetector {
         HealthSignal lateSign = HealthSignal.TASKS;
         String lateReason = "";
 
-        /** The likeliest cause of its late answers. */
-        String answersReason = "";
+        /** How much of its answers' lateness each cause has seemed to explain, since it was last well. */
+        final Map<String, Long> causes = new TreeMap<>();
+
+        String likeliestCause() {
+            return causes.entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .map(Map.Entry::getKey)
+                    .orElse(HealthSignal.ANSWERS.reason);
+        }
 
         /** A process runs much code for the first time after its start, and in a failover. While this lasts, it may be silent for longer. */
         long coldNanos;
@@ -134,17 +142,13 @@ public final class FailureDetector {
     /** Replaces all members' measures of {@link HealthSignal#ANSWERS}. */
     void note(LateAnswers answers) {
         Map<Peer, LateAnswers.Verdict> verdicts =
-                answers.judge(member -> score(member).value());
+                answers.judge(member -> score(member).value() > 0);
         watches.forEach((member, watch) -> {
             LateAnswers.Verdict verdict = verdicts.get(member);
             watch.note(HealthSignal.ANSWERS, verdict == null ? 0 : verdict.nanos());
-            if (verdict != null) watch.answersReason = verdict.reason();
+            if (watch.lateness == 0) watch.causes.clear();
+            if (verdict != null) watch.causes.merge(verdict.reason(), verdict.nanos(), Long::sum);
         });
-    }
-
-    /** Its recent worst measure of {@link HealthSignal#DELAYS}, since its peers tell of a delay a little later than it does. */
-    long delayedNanos(Peer member) {
-        return Objects.requireNonNull(watches.get(member)).worstNanos[HealthSignal.DELAYS.ordinal()];
     }
 
     /** Whether the next {@link #age} by so much ends a check period. */
@@ -241,7 +245,7 @@ public final class FailureDetector {
             if (fenced(member) ? ratio > RETURN_SHARE : ratio > 1 && !signal.stops) {
                 late = true;
                 watch.lateSign = signal;
-                watch.lateReason = signal == HealthSignal.ANSWERS ? watch.answersReason : signal.reason;
+                watch.lateReason = signal == HealthSignal.ANSWERS ? watch.likeliestCause() : signal.reason;
             }
             int index = signal.ordinal();
             watch.worstNanos[index] = Math.max(watch.nanos[index], (long) (MEMORY * watch.worstNanos[index]));

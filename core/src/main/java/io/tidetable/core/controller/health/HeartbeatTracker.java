@@ -86,7 +86,7 @@ public final class HeartbeatTracker {
         latest.forEach((peer, heard) -> {
             if (context.now() - heard.nanos < periodNanos) vitals.put(peer, heard.heartbeat.vitals());
         });
-        return new LateAnswers(vitals, detector::delayedNanos, state, periodNanos);
+        return new LateAnswers(vitals, state);
     }
 
     public StalledLinks stalledLinks() {

@@ -9,8 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 
 /**
  * Measures {@link HealthSignal#ANSWERS} from what the members say of one another, so the controller is judged like any other node.
@@ -25,28 +24,24 @@ final class LateAnswers {
     /** No disk is excused for writing this much in a check period. */
     private static final long FEW_BYTES = 4 << 20;
 
-    /** A wait that is so many times shorter than its node's longest is noise beside that one. */
-    private static final int NOISE_DIVISOR = 8;
+    /** A wait that is so many times shorter than its node's measure is noise, and names no link. */
+    private static final int NOISE_DIVISOR = 4;
+
+    /** The two ends of a slow link look alike. These keep the blame at the end that has it, and otherwise off the controller. */
+    private static final double SUSPECT_WEIGHT = 1.5;
+
+    private static final double CONTROLLER_WEIGHT = 0.75;
 
     private final Map<Peer, ToController.Vitals> vitals;
-    private final ToLongFunction<Peer> delayedNanos;
     private final ClusterState state;
-    private final long periodNanos;
 
-    /** @param delayedNanos for how much of a check period each node's protocol thread has lately been held up */
-    LateAnswers(
-            Map<Peer, ToController.Vitals> vitals,
-            ToLongFunction<Peer> delayedNanos,
-            ClusterState state,
-            long periodNanos) {
+    LateAnswers(Map<Peer, ToController.Vitals> vitals, ClusterState state) {
         this.vitals = vitals;
-        this.delayedNanos = delayedNanos;
         this.state = state;
-        this.periodNanos = periodNanos;
     }
 
-    /** @param suspicion keeps the blame for a slow link at one of its ends */
-    Map<Peer, Verdict> judge(ToDoubleFunction<Peer> suspicion) {
+    /** @param suspected whether a node has lately been late */
+    Map<Peer, Verdict> judge(Predicate<Peer> suspected) {
         List<Wait> waits = waits();
         if (waits.isEmpty()) return Map.of();
         long[] written = vitals.values().stream()
@@ -58,7 +53,7 @@ final class LateAnswers {
         Blame.assign(
                         waits,
                         Comparator.comparing(node -> state.nodes().spares(node.name())),
-                        Comparator.comparingDouble(suspicion).thenComparing(node -> !node.equals(state.controller())))
+                        (wait, end) -> wait.nanos() * (suspected.test(end) ? SUSPECT_WEIGHT : end.equals(state.controller()) ? CONTROLLER_WEIGHT : 1))
                 .forEach((node, blamed) -> {
                     ToController.Vitals own = vitals.get(node);
                     double load = own == null ? 1 : Math.max(1, own.waited().writtenBytes() / usualBytes);
@@ -69,27 +64,16 @@ final class LateAnswers {
 
     private List<Wait> waits() {
         List<Wait> waits = new ArrayList<>(0);
-        Map<Peer, Long> longest = new HashMap<>();
         vitals.forEach((from, own) -> {
             for (ToController.Stall late : own.waited().late()) {
-                if (!vitals.containsKey(late.peer())) continue;
-                long nanos =
-                        late.nanos() - excusedNanos(from) - (from.equals(late.peer()) ? 0 : excusedNanos(late.peer()));
-                if (nanos <= 0) continue;
-                waits.add(new Wait(from, late.peer(), nanos));
-                longest.merge(from, nanos, Math::max);
-                longest.merge(late.peer(), nanos, Math::max);
+                ToController.Vitals other = vitals.get(late.peer());
+                if (other == null) continue;
+                long nanos = late.nanos() - own.waited().heldUpNanos();
+                if (!from.equals(late.peer())) nanos -= other.waited().heldUpNanos();
+                if (nanos > 0) waits.add(new Wait(from, late.peer(), nanos));
             }
         });
-        waits.removeIf(wait -> NOISE_DIVISOR * wait.nanos()
-                < Math.min(longest.getOrDefault(wait.from(), 0L), longest.getOrDefault(wait.to(), 0L)));
         return waits;
-    }
-
-    /** A thread that is held up for a share of the time delays that share of the answers, by the whole delay at most. */
-    private long excusedNanos(Peer node) {
-        long nanos = delayedNanos.applyAsLong(node);
-        return (long) (nanos * Math.min(1, (double) nanos / periodNanos));
     }
 
     /**

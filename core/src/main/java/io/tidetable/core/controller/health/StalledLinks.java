@@ -15,6 +15,9 @@ import java.util.function.Predicate;
 public record StalledLinks(List<Wait> links) {
     public static final StalledLinks NONE = new StalledLinks(List.of());
 
+    /** Just enough less than the others' to spare the controller between equals. */
+    private static final double CONTROLLER_WEIGHT = 1 - 1e-6;
+
     static StalledLinks of(Map<Peer, ToController.Heartbeat> heartbeats, ClusterState state) {
         List<Wait> links = new ArrayList<>(0);
         heartbeats.forEach((from, heartbeat) -> {
@@ -34,7 +37,7 @@ public record StalledLinks(List<Wait> links) {
                         links,
                         Comparator.<Peer, Boolean>comparing(silent::test)
                                 .thenComparing(node -> state.nodes().fenced().contains(node.name())),
-                        Comparator.comparing(node -> !node.equals(state.controller())))
+                        (_, end) -> end.equals(state.controller()) ? CONTROLLER_WEIGHT : 1)
                 .forEach((node, waits) -> waits.forEach(wait -> blamed.merge(node, wait.nanos(), Math::max)));
         return blamed;
     }
