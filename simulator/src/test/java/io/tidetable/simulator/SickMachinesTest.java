@@ -114,6 +114,25 @@ class SickMachinesTest extends SettlingScript {
     }
 
     @Test
+    void whenManyNodesKeepCrashingNoneIsKeptOut() {
+        List<Server> three = world.servers.stream().filter(server -> !server.equals(leader())).limit(3).toList();
+        for (int turn = 0; turn < 12; turn++) {
+            node = three.get(turn % 3);
+            crash();
+            assertThat(state.nodes().fenced()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSomewhatSlowOwnerGetsLessWorkAndIsNotFenced() {
+        world.dice.endLongDelays();
+        world.servers.forEach(server -> server.handicaps.workSlowdown = server.equals(node) ? 700 : 300);
+        within(30, () -> owned(node) < 6 && status().problems().stream().anyMatch(line -> line.contains(node.name + " has been slow")));
+        assertThat(fencings()).isEmpty();
+        world.servers.forEach(server -> server.handicaps.workSlowdown = 1);
+    }
+
+    @Test
     void newControllersNeitherRestartNorEndAProbation() {
         Runnable cure = sickness.slowLinks(node, 100 * MILLI);
         within(10, () -> state.nodes().fenced().contains(node.name));

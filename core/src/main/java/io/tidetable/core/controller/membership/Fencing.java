@@ -131,11 +131,9 @@ public final class Fencing {
     /** What goes with the admission of a node that keeps crashing. Where many do, the machines are not the cause. */
     Optional<Decision> returnsFromCrash(String node) {
         if (probation.unpunishedCrashes(node) < MAX_CRASHES) return Optional.empty();
-        long othersOut = state.nodes().fenced().stream()
-                .filter(other -> !other.equals(node))
-                .count();
+        int most = Math.max(2, state.members().size() / 3);
         if (state.nodes().fitMembers().size() <= ReplicaSet.SIZE
-                || othersOut >= Math.max(1, state.members().size() / 3)) return Optional.empty();
+                || probation.crashedWithin(CRASH_STALLS * stallNanos, context.now()) > most) return Optional.empty();
         begin(node, PROBATION_STALLS, "it keeps crashing");
         return Optional.of(new Decision.Fence(node, true));
     }

@@ -74,6 +74,11 @@ public final class Probation {
         return last == null || (sentence != null && sentence.fromNanos - last.lastNanos >= 0) ? 0 : last.count;
     }
 
+    /** How many nodes have crashed in that time. */
+    long crashedWithin(long nanos, long now) {
+        return crashes.values().stream().filter(last -> now - last.lastNanos < nanos).count();
+    }
+
     /** Forgets the nodes that have done nothing wrong for so long. */
     void forget(long nanos, long now) {
         sentences.values().removeIf(sentence -> now - sentence.untilNanos > nanos);

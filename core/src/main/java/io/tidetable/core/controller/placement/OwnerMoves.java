@@ -19,6 +19,9 @@ final class OwnerMoves {
     /** Loads that are no further apart than this are level. */
     static final double LEVEL = 1.05;
 
+    /** A node with so many times the mean load is levelled at once. Else one that outlives a run of failures would inherit most partitions. */
+    private static final double SWAMPED = 1.75;
+
     private final ClusterState state;
     private final Set<String> full;
     private final Set<String> slow;
@@ -96,6 +99,7 @@ final class OwnerMoves {
             Placement placement = state.placement(partition);
             if (busy.contains(partition) || placement.hasTransferTarget()) continue;
             String owner = placement.assigned().owner().name();
+            boolean swamped = weights.containsKey(owner) && load(owner, 0) > SWAMPED * spread.getAverage();
             if (weights.containsKey(owner)
                     && !full.contains(owner)
                     && !state.claims(partition).isEmpty()) continue;
@@ -115,7 +119,7 @@ final class OwnerMoves {
                 boolean helps =
                         (fits && rowBudgets.isOver(owner)) || load(owner, 0) > LEVEL * load(follower.get(), cost);
                 if (!helps || drainBudget-- <= 0) continue;
-            } else if (weights.containsKey(owner) && slow.contains(owner)) {
+            } else if (weights.containsKey(owner) && (slow.contains(owner) || (swamped && standbys))) {
                 if (!fits || load(owner, 0) <= LEVEL * load(follower.get(), cost) || drainBudget-- <= 0) continue;
             } else if (weights.containsKey(owner)) {
                 if (budget <= 0 || !fits || load(owner, 0) <= tolerance * load(follower.get(), cost)) continue;
