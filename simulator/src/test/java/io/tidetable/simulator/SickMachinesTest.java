@@ -42,7 +42,7 @@ class SickMachinesTest extends SettlingScript {
 
     @Test
     void aNodeThatLosesPackets() {
-        assertKeptOut(sickness.losePackets(node, 0.1), List.of(node), "");
+        assertKeptOut(sickness.losePackets(node, 0.1), List.of(node), "its network is slow, or loses packets");
     }
 
     @Test

@@ -58,6 +58,9 @@ public final class FailureDetector {
         HealthSignal lateSign = HealthSignal.TASKS;
         String lateReason = "";
 
+        /** Since it was last well. */
+        boolean answersWereLate;
+
         /** How much of its answers' lateness each cause has seemed to explain, since it was last well. */
         final Map<String, Long> causes = new TreeMap<>();
 
@@ -244,6 +247,9 @@ public final class FailureDetector {
             double ratio = ratio(watch, signal);
             if (fenced(member) ? ratio > RETURN_SHARE : ratio > 1 && !signal.stops) {
                 late = true;
+                // A sick disk or network makes tasks late too, and is the better explanation.
+                if (signal == HealthSignal.TASKS && watch.answersWereLate) continue;
+                watch.answersWereLate |= signal == HealthSignal.ANSWERS;
                 watch.lateSign = signal;
                 watch.lateReason = signal == HealthSignal.ANSWERS ? watch.likeliestCause() : signal.reason;
             }
@@ -251,6 +257,7 @@ public final class FailureDetector {
             watch.worstNanos[index] = Math.max(watch.nanos[index], (long) (MEMORY * watch.worstNanos[index]));
         }
         watch.lateness = Math.clamp(watch.lateness + (late ? 1.0 : -0.5) / LATE_CHECK_PERIODS, 0, 1);
+        if (watch.lateness == 0) watch.answersWereLate = false;
     }
 
     private double ratio(Watch watch, HealthSignal signal) {

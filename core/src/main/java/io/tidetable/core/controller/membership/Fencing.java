@@ -58,6 +58,7 @@ public final class Fencing {
     /** A node's past is forgotten after this many. No sentence is doubled for an older one. */
     private static final int MEMORY_STALLS = 32 * REPLACE_STALLS;
 
+    private static final String KEEPS_CRASHING = "it keeps crashing";
     private static final String DISK_FAILED = "its disk is full or failing";
 
     private final LeaderContext context;
@@ -134,7 +135,9 @@ public final class Fencing {
         int most = Math.max(2, state.members().size() / 3);
         if (state.nodes().fitMembers().size() <= ReplicaSet.SIZE
                 || probation.crashedWithin(CRASH_STALLS * stallNanos, context.now()) > most) return Optional.empty();
-        begin(node, PROBATION_STALLS, "it keeps crashing");
+        if (state.nodes().fenced().contains(node))
+            probation.repeat(node, PROBATION_STALLS * stallNanos, KEEPS_CRASHING, context.now());
+        else begin(node, PROBATION_STALLS, KEEPS_CRASHING);
         return Optional.of(new Decision.Fence(node, true));
     }
 

@@ -31,6 +31,14 @@ public final class Probation {
         changes++;
     }
 
+    /** Begins the node's sentence anew. It has not been let back, so the sentence is not doubled. */
+    void repeat(String node, long firstNanos, String reason, long now) {
+        Sentence last = sentences.get(node);
+        int doublings = last == null ? 0 : last.doublings;
+        sentences.put(node, new Sentence(now, now + (firstNanos << doublings), doublings, reason));
+        changes++;
+    }
+
     /** The node has shown that it is still unwell. */
     void extend(String node, long untilNanos) {
         Sentence sentence = sentences.get(node);
