@@ -49,7 +49,8 @@ final class ProbeRole implements Role {
     public void beat() {
         beats++;
         unanswered.removeIf(peer -> !state.isMember(peer));
-        if (context.now() - busyUntilNanos < 0) probeOnePartner();
+        // A fenced node is compared with the others, so those are timed too.
+        if (context.now() - busyUntilNanos < 0 || !state.nodes().fenced().isEmpty()) probeOnePartner();
         int beatsPerProbe = Math.ceilDiv(Math.max(1, state.members().size()), MOST_PROBES);
         if (Math.floorMod(context.self().incarnation() + beats, beatsPerProbe) != 0) return;
         state.nodes().fenced().stream()

@@ -78,15 +78,17 @@ final class LateAnswers {
 
     /**
      * It takes two witnesses, since one wait may be its other end's fault. A wait for the node's own disk has no other end. A node
-     * that is spared asks nobody, so one witness keeps it out.
+     * that is spared asks nobody, so one witness keeps it out, if that one's wait stands well above the noise.
      */
     private Verdict verdict(Peer node, List<Wait> blamed, double load) {
         List<Wait> links = blamed.stream()
                 .filter(wait -> !wait.from().equals(wait.to()))
                 .sorted(Comparator.comparingLong(Wait::nanos).reversed())
                 .toList();
-        int witnesses = state.nodes().spares(node.name()) ? 1 : 2;
-        long linkNanos = links.size() < witnesses ? 0 : links.get(witnesses - 1).nanos();
+        long linkNanos = links.size() < 2 ? 0 : links.get(1).nanos();
+        if (state.nodes().spares(node.name()) && !links.isEmpty())
+            linkNanos = Math.max(linkNanos, links.getFirst().nanos() / NOISE_DIVISOR);
+        long leastNanos = linkNanos / NOISE_DIVISOR;
         long diskNanos = blamed.stream()
                 .filter(wait -> wait.from().equals(wait.to()))
                 .mapToLong(Wait::nanos)
@@ -94,7 +96,7 @@ final class LateAnswers {
         long nanos = (long) (Math.max(linkNanos, diskNanos) / (load * load));
         if (4 * diskNanos >= linkNanos) return new Verdict(nanos, "its disk is slow");
         List<String> peers = links.stream()
-                .filter(wait -> NOISE_DIVISOR * wait.nanos() >= linkNanos)
+                .filter(wait -> wait.nanos() >= leastNanos)
                 .map(wait -> wait.otherThan(node).name())
                 .distinct()
                 .toList();
