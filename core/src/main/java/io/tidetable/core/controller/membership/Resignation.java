@@ -41,8 +41,8 @@ public final class Resignation {
     /** @param proposing whether a proposal is in flight, which a handover would void */
     public void consider(boolean proposing, boolean betweenEpochs) {
         // The lead may go to another voter that is no better. If each passed it on at once, nothing would get done.
-        if (resigned || context.sinceNanos() < stallNanos) return;
         boolean hangs = diskHangs();
+        if (resigned || context.sinceNanos() < (hangs ? context.tuning().roundNanos() : stallNanos)) return;
         if (proposing && !hangs) return;
         Optional<String> trouble = hangs ? Optional.of("this node's disk has stalled") : outOfReach();
         if (trouble.isEmpty() && !unfit(betweenEpochs)) return;
