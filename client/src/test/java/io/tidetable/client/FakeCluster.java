@@ -268,7 +268,8 @@ public final class FakeCluster implements AutoCloseable {
                 progressReports.add(got);
             else if (got.request() instanceof Request.AwaitMembers) lookouts.add(got);
             else if (got.request() instanceof Request.GetStandbys) got.reply(this::standbys);
-            else if (got.request() instanceof Request.GetEpoch get && get.members() == 0) got.refuse(Refusal.UNAVAILABLE);
+            else if (got.request() instanceof Request.GetEpoch get && get.members() == 0)
+                got.refuse(Refusal.UNAVAILABLE);
             else if (got.request() instanceof Request.ReadRows) lists.accept(got);
             else script.accept(got);
         }

@@ -323,7 +323,8 @@ class FencingTest extends SettlingScript {
         world.network.mend(node, controller);
 
         // Events that had come through that node can be folded only once their producer has found another.
-        within(1, () -> first.touched().stream().allMatch(t -> t.records() == 0 || redone[t.partition()] > 0));
+        // A simulated producer that gives no progress reports waits 3 s for an answer.
+        within(3, () -> first.touched().stream().allMatch(t -> t.records() == 0 || redone[t.partition()] > 0));
         assertThat(state.recentlyCommitted(first.epoch())).isFalse();
         assertThat(state.members()).containsExactlyElementsOf(members);
     }

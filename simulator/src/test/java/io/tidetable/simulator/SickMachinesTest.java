@@ -96,8 +96,11 @@ class SickMachinesTest extends SettlingScript {
     void aControllerWhoseDiskHangsHandsOverBeforeItIsFenced() {
         Server controller = leader();
         controller.handicaps.diskDelayNanos = 8 * SECOND;
-        within(2, () -> !state.controller().name().equals(controller.name));
+        long takeovers = state.takeovers();
+        within(2, () -> state.takeovers() > takeovers);
         assertThat(fencings()).isEmpty();
+        // A simulated handover is an election, which the same node may win.
+        within(4, () -> !state.controller().name().equals(controller.name));
         controller.handicaps.diskDelayNanos = 0;
     }
 
@@ -115,7 +118,10 @@ class SickMachinesTest extends SettlingScript {
 
     @Test
     void whenManyNodesKeepCrashingNoneIsKeptOut() {
-        List<Server> three = world.servers.stream().filter(server -> !server.equals(leader())).limit(3).toList();
+        List<Server> three = world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .limit(3)
+                .toList();
         for (int turn = 0; turn < 12; turn++) {
             node = three.get(turn % 3);
             crash();
@@ -127,7 +133,10 @@ class SickMachinesTest extends SettlingScript {
     void aSomewhatSlowOwnerGetsLessWorkAndIsNotFenced() {
         world.dice.endLongDelays();
         world.servers.forEach(server -> server.handicaps.workSlowdown = server.equals(node) ? 700 : 300);
-        within(30, () -> owned(node) < 6 && status().problems().stream().anyMatch(line -> line.contains(node.name + " has been slow")));
+        within(
+                30,
+                () -> owned(node) < 6
+                        && status().problems().stream().anyMatch(line -> line.contains(node.name + " has been slow")));
         assertThat(fencings()).isEmpty();
         world.servers.forEach(server -> server.handicaps.workSlowdown = 1);
     }

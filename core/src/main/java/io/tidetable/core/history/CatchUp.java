@@ -51,7 +51,8 @@ public final class CatchUp {
 
     /** Call several times a second. */
     public void beat() {
-        // A fenced node gets no place back. Walking its histories again and again would only keep it from showing that it is well.
+        // A fenced node gets no place back. Walking its histories again and again would only keep it from showing that
+        // it is well.
         if (state.nodes().fenced().contains(context.self().name())) {
             whole.clear();
             return;

@@ -52,7 +52,9 @@ final class Detours {
 
     /** The owner checks the rest. Any thread. */
     static String tableOf(Request.Update update, View view) {
-        RequestChecks.require(update.body().length <= Limits.UPDATE_BYTES, "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
+        RequestChecks.require(
+                update.body().length <= Limits.UPDATE_BYTES,
+                "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
         int table = new RowUpdateReader().open(update.body()).table();
         RequestChecks.table(table, view);
         return view.catalog().tables().get(table).name();
@@ -79,7 +81,8 @@ final class Detours {
     private boolean reaches(Peer owner) {
         return state.isMember(owner)
                 && !context.ports().links().gone(owner)
-                && context.ports().links().stalledNanos(owner) < context.tuning().roundNanos();
+                && context.ports().links().stalledNanos(owner)
+                        < context.tuning().roundNanos();
     }
 
     private static void refuse(Request.Detour detour, Caller caller, Refusal reason, String why) {

@@ -31,7 +31,8 @@ final class Blame {
      * @param first what outranks the weight; the greatest node is blamed
      * @param weight how much a wait speaks against that end
      */
-    static Map<Peer, List<Wait>> assign(List<Wait> waits, Comparator<Peer> first, ToDoubleBiFunction<Wait, Peer> weight) {
+    static Map<Peer, List<Wait>> assign(
+            List<Wait> waits, Comparator<Peer> first, ToDoubleBiFunction<Wait, Peer> weight) {
         Map<Peer, List<Wait>> blamed = new LinkedHashMap<>();
         List<Wait> left = new ArrayList<>(waits);
         while (!left.isEmpty()) {

@@ -53,7 +53,10 @@ final class LateAnswers {
         Blame.assign(
                         waits,
                         Comparator.comparing(node -> state.nodes().spares(node.name())),
-                        (wait, end) -> wait.nanos() * (suspected.test(end) ? SUSPECT_WEIGHT : end.equals(state.controller()) ? CONTROLLER_WEIGHT : 1))
+                        (wait, end) -> wait.nanos()
+                                * (suspected.test(end)
+                                        ? SUSPECT_WEIGHT
+                                        : end.equals(state.controller()) ? CONTROLLER_WEIGHT : 1))
                 .forEach((node, blamed) -> {
                     ToController.Vitals own = vitals.get(node);
                     double load = own == null ? 1 : Math.max(1, own.waited().writtenBytes() / usualBytes);

@@ -84,7 +84,9 @@ public final class Probation {
 
     /** How many nodes have crashed in that time. */
     long crashedWithin(long nanos, long now) {
-        return crashes.values().stream().filter(last -> now - last.lastNanos < nanos).count();
+        return crashes.values().stream()
+                .filter(last -> now - last.lastNanos < nanos)
+                .count();
     }
 
     /** Forgets the nodes that have done nothing wrong for so long. */
