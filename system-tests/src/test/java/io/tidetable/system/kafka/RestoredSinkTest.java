@@ -58,7 +58,7 @@ class RestoredSinkTest extends KafkaFixture {
             followed = recordsByKey(client);
             assertThat(followed.values().stream().flatMap(List::stream)).hasSize(3000);
         }
-        try (LocalCluster second = start("second");
+        try (LocalCluster second = start("second", 31);
                 Tidetable client = second.connect()) {
             Run.on(second, "restore", backup).json();
             Futures.await(client.refresh());
@@ -93,7 +93,7 @@ class RestoredSinkTest extends KafkaFixture {
                             .err())
                     .doesNotContain("--drop sink:"));
         }
-        try (LocalCluster third = start("third");
+        try (LocalCluster third = start("third", 5);
                 Tidetable client = third.connect()) {
             Run.on(third, "restore", backup).json();
             String id = "@%x.0".formatted(client.map().cluster());
@@ -205,7 +205,11 @@ class RestoredSinkTest extends KafkaFixture {
     }
 
     private static LocalCluster start(String name) throws Exception {
-        return LocalCluster.start(folder.resolve(name), LocalCluster.Options.DEFAULTS.with("partitions", 16));
+        return start(name, 16);
+    }
+
+    private static LocalCluster start(String name, int partitions) throws Exception {
+        return LocalCluster.start(folder.resolve(name), LocalCluster.Options.DEFAULTS.with("partitions", partitions));
     }
 
     private static void deploy(Tidetable client, Map<String, String> changed) {
