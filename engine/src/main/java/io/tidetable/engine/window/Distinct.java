@@ -24,6 +24,7 @@ final class Distinct implements Aggregate {
     private static final int TALLY = 0, USED = 8, BODY = 12;
     private static final long ONE = 1L << 32;
     private static final int RANK = (1 << RANK_BITS) - 1;
+    private static final int VALUE = (1 << VALUE_BITS) - 1;
     private static final double ALPHA = 0.7213475204444817; // 1 / (2 ln 2)
 
     private final int[] registers = new int[Cells.SLOTS];
@@ -97,9 +98,9 @@ final class Distinct implements Aggregate {
         for (int i = 0; i < used.size(); i++) {
             int slot = used.get(i);
             long winner = (long) slot << Integer.SIZE | registers[slot];
-            while (next < count && losers[next] < winner) sink.add(slot, (int) losers[next++]);
+            while (next < count && losers[next] < winner) sink.add(slot, losers[next++] & VALUE);
             sink.add(slot, shortened(registers[slot]));
-            while (next < count && losers[next] >>> Integer.SIZE == slot) sink.add(slot, (int) losers[next++]);
+            while (next < count && losers[next] >>> Integer.SIZE == slot) sink.add(slot, losers[next++] & VALUE);
         }
     }
 
@@ -131,7 +132,7 @@ final class Distinct implements Aggregate {
     }
 
     private static int home(int slot, int places) {
-        return slot * places >>> Cells.SLOT_BITS;
+        return (slot * places) >>> Cells.SLOT_BITS;
     }
 
     /** 2 to the power of minus the rank, in fixed point, or 0 for a register that is not in use. */

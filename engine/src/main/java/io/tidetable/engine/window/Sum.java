@@ -11,8 +11,9 @@ final class Sum implements Aggregate {
     private long high;
 
     static void cellsOf(long value, CellSink sink) {
-        sink.add(LOW, (int) value);
-        if (value != (int) value) sink.add(HIGH, (value >> Integer.SIZE) + ((int) value < 0 ? 1 : 0));
+        int lower = (int) value;
+        sink.add(LOW, lower);
+        if (value != lower) sink.add(HIGH, (value >> Integer.SIZE) + (lower < 0 ? 1 : 0));
     }
 
     @Override
