@@ -49,11 +49,8 @@ class PlannedRestartTest extends Script {
         trial.clients.start(false);
         world.timeline.runFor(3 * SECOND);
         quieten();
-        stop();
-        stopping.handicaps.diskDelayNanos = 10 * MILLI;
-        stopping.handicaps.standbyDelayNanos = 500 * MILLI;
-        stopping.start();
-        within(20, stopping::ready);
+        world.servers.forEach(server -> server.handicaps.diskDelayNanos = 60 * MILLI);
+        restartAll();
 
         trial.await(() -> status().readyForRestart() ? "" : "the next node may not be restarted");
 
