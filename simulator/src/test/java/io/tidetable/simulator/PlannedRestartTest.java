@@ -54,7 +54,8 @@ class PlannedRestartTest extends Script {
 
         trial.await(() -> status().readyForRestart() ? "" : "the next node may not be restarted");
 
-        assertThat(world.servers).allMatch(server -> server.incarnation().node().standbys().unbuilt() == 0);
+        assertThat(world.servers)
+                .allMatch(server -> server.incarnation().node().standbys().unbuilt() == 0);
     }
 
     @Test

@@ -300,7 +300,7 @@ final class Controller {
             checkpoints.clear();
         }
         if (decisions.isEmpty()) {
-            if (state.job().catalog().undatedWatches().isEmpty()) coordinator.advance();
+            if (state.job().catalog().undatedWatches().isEmpty() && !resignation.isUnderWay()) coordinator.advance();
             return;
         }
         if (decisions.stream().anyMatch(Decision.Disruptive.class::isInstance) && coordinator.interrupt())

@@ -50,8 +50,8 @@ class MetricsTest {
         String metrics = gateway.get("/metrics").body();
         String rules = Files.readString(Path.of("../deploy/alerts.yml"));
 
-        // The node adds the metrics of memory and damage, and its own tests look for those.
-        assertThat(Pattern.compile("tidetable_(?!node_memory_|node_damage_)\\w+")
+        // The node adds the metrics of memory, damage and certificates, and its own tests look for those.
+        assertThat(Pattern.compile("tidetable_(?!node_memory_|node_damage_|node_certificate_)\\w+")
                         .matcher(rules)
                         .results())
                 .isNotEmpty()

@@ -3,6 +3,8 @@ package io.tidetable.node.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.AccountsFile;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +101,19 @@ class RenewalTest {
         secrets.dropOlderSecret("admin");
         assertThat(Accounts.load(secrets.accounts(), false).authenticate("admin", newer))
                 .isPresent();
+    }
+
+    @Test
+    void theAlertRulesUseMetricsThatExist() throws IOException {
+        var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        var live = new LiveIdentity(Identity.read(secrets));
+        try (var _ = new CertificateWatcher(secrets, live, Optional.empty(), List::of).start(meters)) {
+            assertThat(Pattern.compile("tidetable_node_certificate_\\w+")
+                            .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+                            .results())
+                    .isNotEmpty()
+                    .allSatisfy(name -> assertThat(meters.scrape()).containsPattern("(?m)^" + name.group() + "[ {]"));
+        }
     }
 
     private static void assertRefused(CertificateWatcher watcher, String words) {

@@ -30,12 +30,14 @@ public final class Resignation {
     private final Map<String, Long> unheardNanos = new HashMap<>();
 
     private boolean resigned;
+    private long restUntilNanos;
 
     public Resignation(LeaderContext context, HeartbeatTracker tracker) {
         this.context = context;
         this.tracker = tracker;
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
+        restUntilNanos = context.now();
     }
 
     /** @param proposing whether a proposal is in flight, which a handover would void */
@@ -56,7 +58,13 @@ public final class Resignation {
         resigned = !followers.isEmpty();
         if (!resigned) return;
         trouble.ifPresent(why -> LOG.warn("handing over the lead: {}", why));
+        if (betweenEpochs) restUntilNanos = context.now() + state.intervalNanos();
         controlLog.resignFor(followers);
+    }
+
+    /** Whether the lead is being handed over between two epochs. The successor would abort an epoch that opened now. */
+    public boolean isUnderWay() {
+        return context.now() - restUntilNanos < 0;
     }
 
     /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A fenced one is slow at this too. */
