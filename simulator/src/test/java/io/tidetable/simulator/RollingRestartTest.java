@@ -66,6 +66,23 @@ class RollingRestartTest extends Script {
     }
 
     @Test
+    void aStoppingControllerKeepsTheLeadUntilItsProducersHaveMoved() {
+        serve();
+        Server stopping = leader();
+        door = world.servers.indexOf(stopping);
+        world.timeline.every(50 * MILLI, this::produce);
+        world.timeline.runFor(5 * SECOND);
+
+        ask(stopping, new AdminRequest.HandOver(0, stopping.name));
+        within(2, () -> state.nodes().stopping(stopping.name));
+        world.timeline.runFor(state.intervalNanos() * 3 / 2);
+
+        assertThat(world.servers.get(door)).isNotEqualTo(stopping);
+        assertThat(world.control.leader()).contains(stopping);
+        within(3, () -> !state.controller().name().equals(stopping.name));
+    }
+
+    @Test
     void aDrainedNodeHandsOnItsProducersSoThatItsEndMakesNoReadStale() {
         serve();
         Server leaving = follower();

@@ -31,6 +31,7 @@ public final class Resignation {
 
     private boolean resigned;
     private long restUntilNanos;
+    private long fitNanos;
 
     public Resignation(LeaderContext context, HeartbeatTracker tracker) {
         this.context = context;
@@ -38,6 +39,7 @@ public final class Resignation {
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
         restUntilNanos = context.now();
+        fitNanos = context.now();
     }
 
     /** @param proposing whether a proposal is in flight, which a handover would void */
@@ -70,10 +72,14 @@ public final class Resignation {
     /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A fenced one is slow at this too. */
     private boolean unfit(boolean betweenEpochs) {
         Member self = state.member(context.self().name());
-        return self != null
-                && !state.nodes().fit(self)
-                && ((betweenEpochs && state.layout().settled())
-                        || state.nodes().fenced().contains(self.name()));
+        if (self == null || state.nodes().fit(self)) {
+            fitNanos = context.now();
+            return false;
+        }
+        // Its producers move first. A new controller that finds them between two nodes makes no read fresh.
+        boolean producersMoved = context.now() - fitNanos > 2 * state.intervalNanos();
+        return (betweenEpochs && state.layout().settled() && producersMoved)
+                || state.nodes().fenced().contains(self.name());
     }
 
     /**
