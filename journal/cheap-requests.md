@@ -59,7 +59,34 @@ Each further millisecond of a read's latency buys 0.05 to 0.1 cores, which is ab
 | A batch of events skips the search for its source's former names if there are none. | 5% of the protocol threads | Its share of the profile before. |
 | A batch of reads loads its rows in the `Warmer`'s tight loops. | 620 → 545 ns a read | One process read 64 rows at a time among 2.2 million, with its caches spoilt in between. The variants took turns. |
 | It also loads the earlier version of a row that a running epoch has changed. | 545 → 525 ns | The same. Half of the batches asked for the epoch before the newest. |
-| Request ids lie in one page for 16 epochs, and not in one array and one page for each epoch. | See below. | |
+| Request ids lie in one page for 16 epochs, and not in an array and a page for each epoch. | A major collection takes 20 to 30 ms of processor time in place of 130 to 200. The heap is 202 MB in place of 240. | One process held only a node's ids at 2x: 1,640 partitions, 240 epochs and 2.5 million ids. Two runs each. |
+
+The plan was to take the ids off the heap. But the collector's work goes by objects, and an array of numbers is one object however long it is. Off the heap, each page would have needed a rule for when a checkpoint may still read it.
+The ids now take 30,000 objects in place of 800,000. Copying them costs the protocol thread 0.2 ms more for each epoch.
+
+## Long pipelines
+
+When 1,000 Redis clients each sent 3,000 reads at once, one turn of the node's client loop lasted for a second or more. Producers and updates waited behind it, so all reads turned stale.
+
+| five nodes with TLS under a light load, 13 s for each storm | stale reads | update p99, ms | slowest update, ms |
+| --- | --- | --- | --- |
+| before, three storms | 13 to 15% | 453 to 814 | 1,272 |
+| a turn starts only 256 rows of long pipelines, three storms | 14 to 28% | 636 to 1,559 | 1,993 |
+| **a turn decodes only 8 KB of long pipelines,** three storms | 0 | 6 to 11 | 78 |
+| before, the same connections with two reads each | 0 | 9 | 103 |
+
+The first try limited what a turn starts, and gained nothing. Each connection had a slice of 90 commands decoded before it could be told to wait, and those commands were inline ones, which went through two regular expressions. A thousand such slices were the second.
+So `FairShares` now hands out the slices themselves. The last row but one also has a plain loop in place of those expressions, which was not measured apart. The slowest updates that are left seem to be those that meet the thousand TLS handshakes.
+
+- Only bytes beyond a slice of 2 KB wait, so a client that sends a few commands at a time never does.
+- The connection that has had the fewest slices goes first, so a pipeline of 500 reads overtakes a storm.
+- The loop does not sleep while a connection waits, so a lone long pipeline is not held to any rate.
+- A connection that posts events never waits, because the stale mark does not count what a node has yet to read.
+
+## A read without a token, on a busy row
+
+Such a read must show its account's acknowledged updates of the row, in a whole epoch. On a row that the account updates ten times a second, it therefore waits for the next commit, and only an earlier commit can shorten that.
+[The beat](the-beat.md) brings one. On `dev`, 40 reads at random moments took 199 ms at the median and 447 at most before it, and 78 and 245 with it. Nothing else was changed.
 
 ## Not built
 
