@@ -83,6 +83,14 @@ So `FairShares` now hands out the slices themselves. The last row but one also h
 - The loop does not sleep while a connection waits, so a lone long pipeline is not held to any rate.
 - A connection that posts events never waits, because the stale mark does not count what a node has yet to read.
 
+One cluster on two cores switched the shares on and off, three times each, under `redis-benchmark`. The keys had no rows.
+
+| connections, pipeline | thousands of reads a second, with shares | without |
+| --- | --- | --- |
+| 50, 32 | 302 to 506 | 269 to 387 |
+| 1, 1,000 | 405 to 425 | 402 to 432 |
+| 50, 500 | 675 to 709 | 513 to 689 |
+
 ## A read without a token, on a busy row
 
 Such a read must show its account's acknowledged updates of the row, in a whole epoch. On a row that the account updates ten times a second, it therefore waits for the next commit, and only an earlier commit can shorten that.
