@@ -1,0 +1,61 @@
+# Judging a machine by the harm that it does
+
+## The problem
+
+A model that stressed real processes found that the worst faults were machines that work badly, but work on. Each sign of health saw one cause, and missed the next:
+
+| fault | what clients saw, for as long as it lasted | why nothing was done |
+| --- | --- | --- |
+| The controller's links take 200 ms more | 96% of reads stale | Every node was timed through those links, so all looked equally late. |
+| A node loses a tenth of its packets | 20 to 35% stale | A link counted only once it had stalled for 3 s. |
+| One sync in 50 takes 400 ms | update p99 of 387 ms | A disk was judged by the quickest of three trial syncs. |
+| One link takes 100 ms more | update p99 of 103 ms | Nothing timed a link. |
+| One link is dead | a stall of 3 s, every 24 s | Nothing was sent to the fenced end, so it looked well. |
+| The controller's disk hangs | no epoch for 7.7 s | It could not record its own fencing, and Raft waited 4 s more. |
+
+## The rule
+
+Each node times its peers' answers to its appends, and its own disk. It reports the mean of what exceeded 20 ms, for each peer. That costs two clock readings for each message, and nothing for each update.
+The controller then has a small graph of waits, which is empty in a calm cluster. It gives the waits to the fewest nodes that explain them, by the greedy cover that stalled links already used. A node's measure is its second longest wait, or its wait for its own disk. The limit is 8 ms, or eight times the third worst node's measure.
+
+The shape of the graph names the cause. A node that waits for its own disk has a slow disk. One with a single bad peer has a slow link. Otherwise it is the network.
+
+| option | so |
+| --- | --- |
+| Blame the copy whose answer came last, by its gap to the second last | A lossy owner blames its followers by turns. A disk of 80 ms among disks of 50 ms is always last. Not built. |
+| The median of what all peers say of a node | It misses one slow link, and blames both followers of a lone busy owner. Not built. |
+| Time lineage too, for clusters without updates | Its time follows its bytes, so a hot partition's three nodes would be blamed. Probes do that job: ten a second from each node, only over links with few updates, and only while epochs commit. |
+| **A cover of the waits** | Chosen. |
+
+## What was folded in, and what was not
+
+The rule for trial syncs is gone, and stalled links share the cover. The aim was one measure for everything, and that was missed:
+
+- Silence, stalled links and stalled disks stay. An answer that never comes cannot be timed, and they must act at once.
+- Pauses stay. A pause of 100 ms in each second delays answers by only 3 ms on average, but it delays reads, which no peer times.
+- An epoch's tasks are still timed at the controller. In a grid, a late sender makes its relays late, so peers would blame the wrong node. An owner with many reads is now excused too.
+
+## Load is no sickness
+
+A viral key or a bot would follow its partition to the next node. So a node is excused for what its own work explains: the time for which either end's protocol thread was held up, and a disk that is given more to write than most.
+
+What we got wrong, in the order found:
+
+| seen | now |
+| --- | --- |
+| A stuttering disk returned after 12 s. A trial sync of 400 ms was one sample among 35, where it would have held up two fifths of the updates. | A slow trial counts for the trials that it held back. |
+| On real nodes, a fenced node returned although its link was still slow. Its protocol thread was [busy all the time](bugs/fenced-node-walks-its-histories.md), which excused everything. | It rests. |
+| On crowded cores, delays of 500 ms a second excused 250 ms of each wait, and the true figure was 20 ms. | The excuse is the sum of the squares of the single delays. |
+| The blame for a slow link changed ends with the noise on other links, and fencing took 10 s. | The cover weighs the waits, and favours the end that is already suspect. |
+| A lossy node was fenced for late tasks, and so for 60 s. | Late answers are the better explanation, and win. |
+| Two seeds in 200 kept a healthy node out for good. Their networks were noisy, their clusters idle, and only the fenced node was probed. | All nodes are probed while one is fenced, and a lone witness counts for a quarter. |
+
+## Probation
+
+The voters keep a copy of each sentence, in times that count from its sending. Keeping them in the control log would have needed a common clock, and a new stored format. So a restart of all forgets them, and gives each fenced node 12 s.
+
+A third crash in a row fences a node as it returns. At first each further crash doubled the sentence, and seeds with a crash loop then kept a mended node out for 200 s. Now a sentence doubles only if the node was let back in between. If many nodes crash, the machines are not the cause, and none is kept out.
+
+A node behind a dead link used to be removed after 15 s, which aborted an epoch and mended nothing. Its history is now copied instead. It is restarted only after five minutes, or if a recovery may be waiting for that link.
+
+Under kills every 3 s, one simulated node came to own 4.9 times its share. Survivors move up in their replica sets, each kill moves a seventh of the partitions, and the balancer moved back a sixty-fourth in a round. A node with over 1.75 times the mean now sheds at the pace of a drain, which left 2.6 to 3.4 times. The simulated cluster has only 98 partitions, for which that pace is eight times quicker. For 4,096 it is twice as quick.
