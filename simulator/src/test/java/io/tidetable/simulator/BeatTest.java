@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** When ticks come, and for how long an epoch stays readable. */
 class BeatTest {
-    private abstract static class Loaded extends Script {
+    abstract static class Loaded extends Script {
         private final Set<Long> ticks = new HashSet<>();
         private long offset;
         boolean sending = true;
