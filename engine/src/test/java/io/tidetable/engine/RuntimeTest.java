@@ -167,8 +167,8 @@ class RuntimeTest {
     @Test
     void aCheckpointOfAnotherFormatIsRefused() {
         try (Rig rig = new Rig(ALL_TYPES, 1, 1)) {
-            assertThatThrownBy(() -> rig.rows[0].restore(rig.catalog, 1, new byte[] {2}))
-                    .hasMessageContaining("has format 2");
+            assertThatThrownBy(() -> rig.rows[0].restore(rig.catalog, 1, new byte[] {3}))
+                    .hasMessageContaining("has format 3");
         }
     }
 

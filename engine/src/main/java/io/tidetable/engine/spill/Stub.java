@@ -31,7 +31,7 @@ public final class Stub {
 
     /** The size of the stub of a version of that form. */
     public static int bytes(int form, int timers) {
-        return Version.fieldsOffset(form) + TIMERS + timers * TIMER_BYTES;
+        return Version.fieldsOffset(form & ~Version.HAS_CHANGES) + TIMERS + timers * TIMER_BYTES;
     }
 
     public static int bytes(long stub) {
@@ -45,8 +45,9 @@ public final class Stub {
      */
     static void write(long stub, long row, int length, RowLayout layout, int[] timers) {
         int form = Version.form(row);
-        Memory.copy(row, stub, Version.fieldsOffset(form));
-        Version.setForm(stub, form | Version.STUB);
+        int stubForm = (form & ~Version.HAS_CHANGES) | Version.STUB;
+        Memory.copy(row, stub, Version.fieldsOffset(stubForm));
+        Version.setForm(stub, stubForm);
         Memory.putInt(body(stub) + LENGTH, length);
         Memory.putInt(body(stub) + TIMER_COUNT, timers.length);
         long at = body(stub) + TIMERS;

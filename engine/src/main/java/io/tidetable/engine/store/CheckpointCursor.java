@@ -1,5 +1,7 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.engine.store.row.RowLayout;
+import io.tidetable.engine.store.row.Changes;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.store.row.Version;
@@ -15,14 +17,21 @@ import java.util.Objects;
  *   table * 4 + kind: varint
  *   deadline: 8 bytes, if the kind is EXPIRING
  *   key and packed fields, each behind its length; no fields if the kind is DELETED
+ *
+ * what the kind CHANGED has in place of the packed fields, from format 2 on:
+ *   whether it expires: varint, and if so the deadline: 8 bytes
+ *   the sizes of the fixed part and of the tail: varints
+ *   for each changed run of those two: its distance from the run before, and its bytes behind their length
  * </pre>
  */
 final class CheckpointCursor implements Rows.Cursor {
-    static final int FORMAT = 1;
+    static final int BASE_FORMAT = 1;
+    static final int DELTA_FORMAT = 2;
     static final int KINDS = 4;
     static final int LASTING = 0;
     static final int EXPIRING = 1;
     static final int DELETED = 2;
+    static final int CHANGED = 3;
 
     private final Partition partition;
     private final long since;
@@ -38,6 +47,10 @@ final class CheckpointCursor implements Rows.Cursor {
         this.epoch = epoch;
         this.walk = new TableWalk(since == 0 ? -1 : since, epoch);
         this.rules = partition.sweepRules.asOf(epoch);
+        for (int number = 0; number < partition.tableCount(); number++) {
+            VersionedTable rows = partition.existing(number);
+            if (rows != null) rows.checkpointEpoch = epoch;
+        }
     }
 
     @Override
@@ -67,12 +80,40 @@ final class CheckpointCursor implements Rows.Cursor {
         int form = Version.form(row);
         boolean deleted = Version.isTombstone(form);
         if (since == 0 && (deleted || (table < rules.size() && rules.get(table).removes(row, form)))) return;
-        if (out.size() == 0) out.addVarint(FORMAT);
+        if (out.size() == 0) out.addVarint(since == 0 ? BASE_FORMAT : DELTA_FORMAT);
+        RowLayout layout = partition.store.layout(table);
+        Buffer fields = layout.pack(row, scratch.packed);
         int kind = deleted ? DELETED : (form & Version.MARKED) != 0 ? EXPIRING : LASTING;
+        // A vector of zeros packs to less than its changes.
+        if (mayLeaveOutUnchanged(row, form) && changes(row, form, layout, scratch.changes).size() < fields.size()) {
+            kind = CHANGED;
+            fields = scratch.changes;
+        }
         out.addVarint((long) table * KINDS + kind);
         if (kind == EXPIRING) out.addLong(Version.mark(row, form));
-        scratch.out.addSized(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
-        Buffer packed = partition.store.layout(table).pack(row, scratch.packed);
-        scratch.out.addSized(packed.start(), packed.size());
+        out.addSized(row + Version.HEADER_BYTES, Version.keyLength(form));
+        out.addSized(fields.start(), fields.size());
+    }
+
+    /** The earlier checkpoints may lack a row whose deadline has passed. */
+    private boolean mayLeaveOutUnchanged(long row, int form) {
+        return since != 0
+                && Changes.reachBackTo(row, since)
+                && ((form & Version.MARKED) == 0
+                        || (table < rules.size() && Version.mark(row, form) > rules.get(table).timeMillis()));
+    }
+
+    private static Buffer changes(long row, int form, RowLayout layout, Buffer out) {
+        long fields = row + Version.fieldsOffset(form);
+        int fixedBytes = layout.offset(Version.fieldCount(form));
+        int tailBytes = layout.tailBytesBefore(fields, fixedBytes);
+        boolean expires = (form & Version.MARKED) != 0;
+        out.truncate(0);
+        out.addVarint(expires ? 1 : 0);
+        if (expires) out.addLong(Version.mark(row, form));
+        out.addVarint(fixedBytes);
+        out.addVarint(tailBytes);
+        Changes.addRuns(fields, fixedBytes + tailBytes, out);
+        return out;
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.engine.store;
 
+import org.jspecify.annotations.Nullable;
+import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.row.RowFilling;
@@ -30,6 +32,7 @@ final class ChunkLoader {
     private final Scratch scratch = Scratch.emptied();
     private final WriterSpill spill;
     private long copy;
+    private @Nullable ChangeLoader changes;
 
     // The batch, which is of one table. A deleted row has a size of 0.
     private final long[] keys = new long[BATCH_ROWS];
@@ -56,9 +59,9 @@ final class ChunkLoader {
         if (chunk.length == 0) return 0;
         PackedReader in = new PackedReader(chunk, 0, chunk.length);
         long format = in.varint();
-        if (format != CheckpointCursor.FORMAT)
+        if (format != CheckpointCursor.BASE_FORMAT && format != CheckpointCursor.DELTA_FORMAT)
             throw new MalformedException(
-                    "a checkpoint has format " + format + ", but this version reads " + CheckpointCursor.FORMAT);
+                    "a checkpoint has format " + format + ", but this version reads up to " + CheckpointCursor.DELTA_FORMAT);
         copy = scratch.out.fill(chunk, 0, chunk.length);
         int from = Math.max(start, in.position());
         while (from < chunk.length && hasRoom.getAsBoolean()) from = loadTable(chunk, from, hasRoom);
@@ -76,9 +79,15 @@ final class ChunkLoader {
         for (; in.hasMore(); from = in.position()) {
             long head = in.varint();
             if (head / CheckpointCursor.KINDS != table) break;
-            decode(in, (int) (head % CheckpointCursor.KINDS), at(fields, slots, count, filling), filling);
-            batchBytes += sizes[count];
-            if (++count < BATCH_ROWS && batchBytes < BATCH_BYTES) continue;
+            int kind = (int) (head % CheckpointCursor.KINDS);
+            if (kind == CheckpointCursor.CHANGED) {
+                if (changes == null) changes = new ChangeLoader(partition, epoch, chunk, copy);
+                if (!changes.add(table, in)) continue;
+            } else {
+                decode(in, kind, at(fields, slots, count, filling), filling);
+                batchBytes += sizes[count];
+                if (++count < BATCH_ROWS && batchBytes < BATCH_BYTES) continue;
+            }
             store(table, fields, slots, filling);
             if (!hasRoom.getAsBoolean()) return in.position();
         }
@@ -102,8 +111,9 @@ final class ChunkLoader {
                     "a checkpoint has fields of '" + layout.shape.name() + "' that the catalog lacks");
         hashes[count] = (int) KeyHash.of(keys[count], keyLength);
         deadlines[count] = deadline;
-        forms[count] = layout.form(deadline) | keyLength;
-        sizes[count] = kind == CheckpointCursor.DELETED ? 0 : layout.slotBytes(forms[count], filling.tailBytes(fields));
+        int tailBytes = filling.tailBytes(fields);
+        forms[count] = layout.form(deadline, tailBytes) | keyLength;
+        sizes[count] = kind == CheckpointCursor.DELETED ? 0 : layout.slotBytes(forms[count], tailBytes);
     }
 
     private void store(int number, Slots fields, long slots, RowFilling filling) {
@@ -118,6 +128,7 @@ final class ChunkLoader {
         partition.overwriteInTurn(epoch, () -> publish(number, table));
         count = 0;
         batchBytes = 0;
+        if (changes != null) changes.store(number);
     }
 
     private void write(int index, int table, RowHeap heap, Slots fields, RowFilling filling) {
@@ -127,6 +138,8 @@ final class ChunkLoader {
         Version.setForm(row, form);
         Memory.copy(keys[index], row + Version.HEADER_BYTES, Version.keyLength(form));
         if (deadlines[index] != Long.MAX_VALUE) Memory.putLong(row + Version.markOffset(form), deadlines[index]);
+        if (Version.hasChanges(form))
+            Changes.start(row + Version.fieldsOffset(form), heap.capacity(versions[index]) - Version.fieldsOffset(form), epoch);
         filling.fill(fields, row + Version.fieldsOffset(form));
         partition.store.largeIntegers.markRow(table, filling.layout, row + Version.fieldsOffset(form));
     }

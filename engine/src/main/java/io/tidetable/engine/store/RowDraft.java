@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.Patch;
@@ -55,6 +56,7 @@ public class RowDraft {
     private boolean maySpill;
     private UnfiredTimers unfired = UnfiredTimers.NONE;
     private long epoch;
+    private long batchMillis;
     private long timeMillis;
     private long deadline = Long.MAX_VALUE;
     private boolean overwrites;
@@ -103,7 +105,7 @@ public class RowDraft {
         this.log = table.log;
         this.layout = partition.store.layout(number);
         this.epoch = epoch;
-        this.timeMillis = timeMillis;
+        this.timeMillis = batchMillis = timeMillis;
         this.overwrites = overwrites;
         maySpill = partition.store.maySpill(number);
         mayBeRanked = true;
@@ -122,7 +124,7 @@ public class RowDraft {
     /** The deadline of the rows written from now on; {@link Long#MAX_VALUE} for none. Call it after {@link #bind}. */
     public final void expireAt(long deadline) {
         this.deadline = deadline;
-        newForm = layout.form(deadline);
+        newForm = layout.form(deadline, 0);
         newFieldsOffset = Version.fieldsOffset(newForm);
         newFixedBytes = layout.offset(layout.count);
     }
@@ -147,7 +149,7 @@ public class RowDraft {
     final void expireEarlier(long earlier) {
         if (mode == READING || deadline == Long.MAX_VALUE || earlier >= deadline) return;
         if (unfired.anyBetween(row, earlier, deadline)) return;
-        Memory.putLong(writable(-Long.BYTES, Long.BYTES), earlier);
+        Memory.putLong(writable((int) (mark() - fields), Long.BYTES), earlier);
         table.sweeper.noteDeadline(earlier);
         table.timers.deadlineSet((int) keyHash, deadline, earlier);
     }
@@ -225,7 +227,9 @@ public class RowDraft {
     /** {@code bin/node.options} names this method, to keep it from being inlined. */
     private void prepareWrite(int offset, int length) {
         if (mode == READING) startWriting();
-        if (mode == WRITING_WIDE) saveWide(fields + offset, length);
+        if (mode != WRITING_WIDE) return;
+        saveWide(fields + offset, length);
+        if (Version.hasChanges(Version.form(row))) Changes.note(fields, offset, length);
     }
 
     /** Replaces the bytes of a tail field with some that lie outside the row. */
@@ -268,6 +272,12 @@ public class RowDraft {
         if (fields + fixedBytes + all + added > limit) startCopy(all + added + all / 2);
         Memory.putInt(fields + offset, had + added);
         return writable(fixedBytes + all, added);
+    }
+
+    /** Makes the row writable, with room for that long a tail. */
+    final void reserveTail(int bytes) {
+        writable(0, 0);
+        if (fields + fixedBytes + bytes > limit) startCopy(bytes);
     }
 
     /** Gives the row a record's fields, and defaults for the rest. */
@@ -335,9 +345,9 @@ public class RowDraft {
     private void startWriting() {
         if (!exists) {
             startMissing(0);
-        } else if (Version.form(row) != (newForm | keyLength)) {
+        } else if ((Version.form(row) | Version.HAS_CHANGES) != (newForm | keyLength | Version.HAS_CHANGES)) {
             startCopy(0);
-        } else if (limit - row > MAX_BACKUP_BYTES) {
+        } else if (limit - row > MAX_BACKUP_BYTES || Version.hasChanges(Version.form(row))) {
             startWide();
         } else {
             startInPlace();
@@ -368,9 +378,10 @@ public class RowDraft {
     }
 
     private void startWide() {
+        long writtenIn = Version.epoch(row);
         if (overwrites) {
             Version.setEpoch(row, epoch);
-        } else if (Version.epoch(row) != epoch) {
+        } else if (writtenIn != epoch) {
             noteGrowth((int) (limit - row));
             saved = Patch.start(log, row);
             takeOver(row);
@@ -382,11 +393,22 @@ public class RowDraft {
                 (int) (fields - row) + layout.leadingBytes + Memory.TWO_WORDS - 1 & -Memory.TWO_WORDS);
         if (patch != 0) Patch.cover(log, patch, row, (int) (limit - row), 0, start);
         undo.backUp(row, start);
+        int leadingBytes = start - (int) (fields - row);
+        if (Version.hasChanges(Version.form(row))) startNoting(writtenIn, leadingBytes);
         if (deadline != Long.MAX_VALUE) {
-            saveWide(fields - Long.BYTES, Long.BYTES);
+            saveWide(mark(), Long.BYTES);
             renewDeadline();
         }
-        enter(WRITING_WIDE, start - (int) (fields - row));
+        enter(WRITING_WIDE, leadingBytes);
+    }
+
+    /** @param leadingBytes how far the fields have been saved, and so will be overwritten unannounced. Negative behind a long key. */
+    private void startNoting(long writtenIn, int leadingBytes) {
+        if (leadingBytes < 0) saveWide(fields - Changes.BYTES, Changes.BYTES);
+        // A base may have left out a row whose deadline had passed, so the next delta must have all of it.
+        if (Version.mark(row, Version.form(row)) <= batchMillis) Changes.restart(fields, epoch);
+        else table.forgetSavedChanges(fields, writtenIn);
+        Changes.note(fields, 0, leadingBytes);
     }
 
     private void enter(int next, int writable) {
@@ -418,7 +440,7 @@ public class RowDraft {
     }
 
     private void startBlank(int tailRoom) {
-        int form = newForm | keyLength;
+        int form = layout.form(deadline, tailRoom) | keyLength;
         int bytes = layout.slotBytes(form, tailRoom);
         if (table.stubs.usualGain(bytes) > 0) noteGrowth(bytes);
         copy = heap.allocate(bytes);
@@ -426,6 +448,7 @@ public class RowDraft {
         show(heap.address(copy), heap.capacity(copy), form);
         Version.setForm(row, form);
         Memory.copy(key, row + Version.HEADER_BYTES, keyLength);
+        if (Version.hasChanges(form)) Changes.start(fields, (int) (limit - fields), epoch);
         if (deadline != Long.MAX_VALUE) setDeadline(0);
     }
 
@@ -443,12 +466,16 @@ public class RowDraft {
     }
 
     private void renewDeadline() {
-        setDeadline(Memory.getLong(fields - Long.BYTES));
+        setDeadline(Memory.getLong(mark()));
+    }
+
+    private long mark() {
+        return row + Version.HEADER_BYTES + keyLength;
     }
 
     private void setDeadline(long before) {
         if (before != deadline) table.timers.deadlineSet((int) keyHash, before, deadline);
-        Memory.putLong(fields - Long.BYTES, deadline);
+        Memory.putLong(mark(), deadline);
         table.sweeper.noteDeadline(deadline);
     }
 

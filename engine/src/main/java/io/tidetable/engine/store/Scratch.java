@@ -11,6 +11,7 @@ final class Scratch {
     final Buffer row = new Buffer();
     final Warmer warmer = new Warmer(ProbeBatch.SIZE);
     final Buffer packed = new Buffer();
+    final Buffer changes = new Buffer();
 
     /** A query's key prefix, and the values of its conditions. */
     final Buffer filter = new Buffer();

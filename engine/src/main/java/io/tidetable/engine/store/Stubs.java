@@ -187,6 +187,9 @@ final class Stubs {
         int length = Stub.length(table.heap.address((int) entry));
         int whole = table.heap.allocate(length);
         Memory.copy(version, table.heap.address(whole), length);
+        int form = Version.form(version);
+        if (Version.hasChanges(form))
+            table.forgetSavedChanges(table.heap.address(whole) + Version.fieldsOffset(form), Version.epoch(version));
         table.publish(KeyIndex.hash(entry), (int) entry, whole, epoch, overwrites);
         return KeyIndex.entry(KeyIndex.hash(entry), whole);
     }

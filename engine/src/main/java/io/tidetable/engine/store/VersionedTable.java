@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
@@ -57,6 +58,9 @@ final class VersionedTable {
     /** Null until a query asks for an order that the job ranks by. Only the writer changes it. */
     volatile @Nullable RankHints ranks;
 
+    /** The epoch of the last checkpoint that was begun. A wrong one only makes a delta longer. */
+    volatile long checkpointEpoch;
+
     private final Supplier<RowLayout> layout;
     private final ArrayDeque<Replaced> recent = new ArrayDeque<>(4);
     private final List<Replaced> pinned = new ArrayList<>();
@@ -75,6 +79,11 @@ final class VersionedTable {
 
     long rows() {
         return rows;
+    }
+
+    /** Call before an epoch first changes a version that has {@link Changes}: drops those that a checkpoint has seen. */
+    void forgetSavedChanges(long fields, long writtenIn) {
+        if (writtenIn <= checkpointEpoch) Changes.restart(fields, writtenIn);
     }
 
     /** Readies the log for an epoch's copies. */

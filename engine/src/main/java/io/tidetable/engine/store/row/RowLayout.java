@@ -139,9 +139,11 @@ public final class RowLayout {
         };
     }
 
-    /** The form of a version with all these fields and that deadline, but for its key's length. */
-    public int form(long deadline) {
-        return count << Version.FIELDS_SHIFT | (deadline == Long.MAX_VALUE ? 0 : Version.MARKED);
+    /** The form of a new version with all these fields, that deadline and room for that long a tail, but for its key's length. */
+    public int form(long deadline, int tailRoom) {
+        return count << Version.FIELDS_SHIFT
+                | (deadline == Long.MAX_VALUE ? 0 : Version.MARKED)
+                | (fixedBytes + tailRoom < Changes.MIN_ROW_BYTES ? 0 : Version.HAS_CHANGES);
     }
 
     /** What a new version of that form needs, with room for at least that long a tail. */

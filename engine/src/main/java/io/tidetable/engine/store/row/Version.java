@@ -8,9 +8,10 @@ import io.tidetable.engine.memory.Memory;
  * <pre>
  *  0  epoch that wrote it
  *  8  reference to the version before, or 0
- * 12  form: | fields: 16 | excerpt or stub: 1 | patch: 1 | saved: 1 | tombstone: 1 | marked: 1 | key length: 11 |
+ * 12  form: | fields: 15 | has changes: 1 | excerpt or stub: 1 | patch: 1 | saved: 1 | tombstone: 1 | marked: 1 | key length: 11 |
  * 16  key
  *     mark, if marked: when the row expires; for a tombstone, the last epoch that changed the row
+ *     {@link Changes}, if it has them
  *     fields, as {@link RowLayout} places them
  * </pre>
  *
@@ -28,7 +29,8 @@ public final class Version {
     /** Marks a version whose fields are in the spill file. Excerpts are in no chain, so the two can share a bit. */
     public static final int STUB = EXCERPT;
 
-    static final int FIELDS_SHIFT = 16;
+    public static final int HAS_CHANGES = 1 << 16;
+    static final int FIELDS_SHIFT = 17;
 
     private static final int PREVIOUS = 8;
     private static final int FORM = 12;
@@ -75,6 +77,10 @@ public final class Version {
         return (form & STUB) != 0;
     }
 
+    public static boolean hasChanges(int form) {
+        return (form & HAS_CHANGES) != 0;
+    }
+
     public static boolean isSaved(long row) {
         return (form(row) & SAVED) != 0;
     }
@@ -92,7 +98,7 @@ public final class Version {
     }
 
     public static int fieldsOffset(int form) {
-        return markOffset(form) + ((form & MARKED) == 0 ? 0 : Long.BYTES);
+        return markOffset(form) + ((form & MARKED) == 0 ? 0 : Long.BYTES) + (hasChanges(form) ? Changes.BYTES : 0);
     }
 
     /** The mark, or {@link Long#MAX_VALUE} for a row that never expires. */
