@@ -1,5 +1,6 @@
 package io.tidetable.simulator.job;
 
+import io.tidetable.api.FloatsField;
 import io.tidetable.api.Context;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
@@ -99,6 +100,7 @@ public final class LedgerJob implements Job {
                     job,
                     moves.source.keyBy(moves.account),
                     new Announcements.Watched(accounts.table, accounts.chain, accounts.count));
+        if (feature == Extra.WIDE_ROWS) keepProfiles(job, moves, version);
         if (feature != Extra.TIMERS) return;
         Alarms.ringLater(job, moves.source, moves.id);
         Alarms.keepDiaries(job, moves.source, moves.account, moves.at);
@@ -109,6 +111,22 @@ public final class LedgerJob implements Job {
         Table lately = job.table("lately").expireAfter(Duration.ofMillis(900));
         IntegerField count = lately.integer("count");
         moves.source.keyBy(moves.target).fold("lately", lately, (_, row, _) -> row.add(count, 1));
+    }
+
+    /** Each fold reads all of its row, so a piece that a checkpoint has missed shows in the digest of the next replay. */
+    private static void keepProfiles(JobBuilder job, Moves moves, int version) {
+        Table profiles = job.table("profiles");
+        IntegerField hash = profiles.integer("hash");
+        FloatsField vector = profiles.floats("vector", 260);
+        StringField note = profiles.string("note");
+        if (version % 2 == 0) profiles.integer("extra");
+        moves.source.keyBy(moves.target).fold("profile", profiles, (move, row, _) -> {
+            long mixed = row.get(hash) + row.get(note).hashCode() + move.get(moves.amount);
+            for (int i = 0; i < vector.length(); i++) mixed = (mixed * 31 + (long) row.get(vector, i)) & CHAIN_MASK;
+            row.set(hash, mixed);
+            row.set(vector, (int) (mixed % vector.length()), (float) (mixed % 1000));
+            if (mixed % 7 == 0) row.set(note, Long.toString(mixed).repeat((int) (mixed % 5)));
+        });
     }
 
     private record Moves(
