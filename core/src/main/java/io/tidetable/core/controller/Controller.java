@@ -250,6 +250,7 @@ final class Controller {
             case ToController.CaughtUp report -> balancer.caughtUp(from, report);
             case ToController.CopiesDamaged report -> damaged.reported(report);
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
+            case ToController.Copied done -> checkpoints.add(done.copied());
             case ToController.Purged done -> checkpoints.add(new Decision.Purged(from.name(), done.epoch()));
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {

@@ -89,6 +89,15 @@ public final class HistoryReplicator {
         }
     }
 
+    /** Has one member store older chunks. It never calls back if that member is lost first. */
+    void copy(Peer peer, ChunkBatch batch, Runnable synced) {
+        call(
+                peer,
+                TrafficClass.BULK,
+                ticket -> new ToReplicator.Copy(ticket, batch),
+                response -> response.ifPresent(_ -> synced.run()));
+    }
+
     private static boolean isLineage(List<ChunkBatch> batches) {
         return batches.getFirst().kind() == ChunkId.Kind.LINEAGE;
     }
@@ -142,7 +151,11 @@ public final class HistoryReplicator {
 
     public void receive(Peer from, ToReplicator message) {
         switch (message) {
-            case ToReplicator.Store(long ticket, List<ChunkBatch> batches) -> keep(from, ticket, batches);
+            case ToReplicator.Store(long ticket, List<ChunkBatch> batches) -> {
+                keep(from, ticket, batches);
+                if (isLineage(batches)) lineageArrived.accept(batches);
+            }
+            case ToReplicator.Copy(long ticket, ChunkBatch batch) -> keep(from, ticket, List.of(batch));
             case ToReplicator.ListChunks(long ticket, int partition) ->
                 context.send(from, TrafficClass.BULK, new ToReplicator.Inventory(ticket, store.inventory(partition)));
             case ToReplicator.Fetch(long ticket, List<ChunkId> ids) ->
@@ -164,7 +177,6 @@ public final class HistoryReplicator {
             for (ChunkBatch batch : batches) for (int chunk = 0; chunk < batch.size(); chunk++) stored(batch.id(chunk));
             context.send(from, TrafficClass.PROMPT, new ToReplicator.Stored(ticket));
         }));
-        if (isLineage(batches)) lineageArrived.accept(batches);
     }
 
     /** A deposed owner's chunk may arrive after the last cleaning that its partition will ever have. */
@@ -210,8 +222,11 @@ public final class HistoryReplicator {
 
     /** Whether this disk alone can rebuild the partition. */
     boolean holdsWhole(int partition) {
-        return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self())
-                .isPresent();
+        return ownChain(partition).isPresent();
+    }
+
+    Optional<List<History.Copy>> ownChain(int partition) {
+        return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self());
     }
 
     public long diskWaitNanos() {

@@ -264,6 +264,9 @@ public sealed interface ToController extends Message {
     @Tag(0x7447)
     record Checkpointed(Decision.Checkpoint checkpoint) implements ToController {}
 
+    @Tag(0x7448)
+    record Copied(Decision.Copied copied) implements ToController {}
+
     /** The sender has removed its files of that epoch and the earlier ones. It repeats this until the control log has it. */
     @Tag(0xd139)
     record Purged(long epoch) implements ToController {}

@@ -16,6 +16,10 @@ public sealed interface ToReplicator extends Message {
     @Tag(0x08c1)
     record Store(long ticket, List<ChunkBatch> batches) implements ToReplicator {}
 
+    /** As {@link Store}, for chunks of epochs that have long committed. Only the disk takes them. */
+    @Tag(0x08c2)
+    record Copy(long ticket, ChunkBatch batch) implements ToReplicator {}
+
     @Tag(0x0fc3)
     record Stored(long ticket) implements Response {}
 

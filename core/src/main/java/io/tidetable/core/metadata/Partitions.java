@@ -73,15 +73,20 @@ final class Partitions {
                 : new Checkpoints(old.base(), old.baseTerm(), done.epoch(), done.term());
         // Only an accepted replay is checkpointed above the head.
         heads[partition] = Math.max(heads[partition], done.epoch());
-        if (done.base() && !placement.fullyCopied()) {
-            placements[partition] = new Placement(
-                    placement.assigned(),
-                    placement.active(),
-                    placement.assigned().names(),
-                    placement.transferTarget());
-            temporaryReplicas.nowInSync(partition, placement.assigned().names());
-            moves.endIfComplete(partition, placements[partition]);
-        }
+        if (done.base()) allInSync(partition);
+    }
+
+    void copied(Decision.Copied done) {
+        if (placements[done.partition()].assigned().term() == done.term()) allInSync(done.partition());
+    }
+
+    private void allInSync(int partition) {
+        Placement placement = placements[partition];
+        if (placement.fullyCopied()) return;
+        List<String> names = placement.assigned().names();
+        placements[partition] = new Placement(placement.assigned(), placement.active(), names, placement.transferTarget());
+        temporaryReplicas.nowInSync(partition, names);
+        moves.endIfComplete(partition, placements[partition]);
     }
 
     void commit(long epoch, BitSet touched) {

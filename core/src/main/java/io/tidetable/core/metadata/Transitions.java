@@ -76,6 +76,7 @@ final class Transitions {
                 Grouping.forEach(
                         group, (partition, term) -> activate(new Decision.Activate(partition, term, group.inSync())));
             case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
+            case Decision.Copied copied -> state.partitions.copied(copied);
             case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
             case Decision.Stored stored -> state.arrears.stored(stored.batch());
             case Decision.HoldOutputs hold -> state.outputHolds = hold.holds();

@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Checkpoints this node's partitions in the background, at a bounded pace. A base also repairs: once it is on the
- * replica set, all three hold the whole history. Taking the deepest debt first staggers the partitions by itself.
+ * Checkpoints this node's partitions in the background, at a bounded pace. A repair takes its turn among them, as a
+ * copy of the history or else as a base: once that is on the replica set, all three hold the whole history. Taking the deepest debt first staggers the partitions by itself.
  */
 public final class Checkpointer {
     private static final int MAX_WRITING = 4;
@@ -61,6 +61,7 @@ public final class Checkpointer {
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
     private final CheckpointPace pace;
     private final Pacer pacer;
+    private final RepairCopies copies;
     private final Survey<CheckpointQueue> queue;
     private long toldTakeover;
     private long sweptByEpoch;
@@ -76,16 +77,23 @@ public final class Checkpointer {
         toldTakeover = state.takeovers();
         pacer = new Pacer(context);
         pace = new CheckpointPace(context, lease, replicas);
+        copies = new RepairCopies(
+                context,
+                replicator,
+                (bytes, send) -> pacer.add(bytes, pace.next().bytesPerSecond(), () -> false, send),
+                this::startDue);
         queue = new Survey<>(context, this::survey);
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
     public void reconcile() {
         jobs.values().removeIf(this::ended);
+        copies.reconcile();
         pacer.advance();
         if (toldTakeover == state.takeovers()) return;
         toldTakeover = state.takeovers();
         jobs.values().stream().filter(job -> job.written).forEach(this::tell);
+        copies.tellAgain();
     }
 
     private boolean ended(Job job) {
@@ -122,10 +130,10 @@ public final class Checkpointer {
         pacer.keepAtLeast(pace.ofRepair());
         pacer.advance();
         int most = pace.shortOfMemory() ? 1 : MAX_WRITING;
-        while (jobs.values().stream().filter(job -> !job.written).count() < most) {
+        while (jobs.values().stream().filter(job -> !job.written).count() + copies.running() < most) {
             Optional<Replica> due = mostDue();
             if (due.isEmpty()) return;
-            start(due.get());
+            if (!copies.tryStart(due.get(), rowBytes(due.get()))) start(due.get());
         }
     }
 
@@ -149,7 +157,7 @@ public final class Checkpointer {
     }
 
     private boolean isWriting(Replica replica) {
-        return jobs.containsKey(replica.partition());
+        return jobs.containsKey(replica.partition()) || copies.holds(replica.partition());
     }
 
     /** Whether a new base is worth writing for the memory that it would free, or spare a load. A head has only one base in a term. */
@@ -214,12 +222,16 @@ public final class Checkpointer {
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
                 base ? 0 : replica.deltaFrom,
                 partial,
-                IntStream.range(0, state.job().catalog().tables().size())
-                        .mapToLong(replica.rows::rowBytes)
-                        .sum());
+                rowBytes(replica));
         jobs.put(partition, job);
         if (base) replica.deltaFrom = replica.head;
         writeNext(job);
+    }
+
+    private long rowBytes(Replica replica) {
+        return IntStream.range(0, state.job().catalog().tables().size())
+                .mapToLong(replica.rows::rowBytes)
+                .sum();
     }
 
     private void writeNext(Job job) {

@@ -92,6 +92,17 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
     }
 
     @Test
+    void aCopyOfTheHistoryRepairsOnlyInItsOwnTerm() {
+        moveAFollowerFromN3ToN4();
+        decide(new Decision.Copied(0, 1));
+        assertThat(state.needsRepair(0)).isTrue();
+        assertThat(state.needsCopyOn("n3")).isTrue();
+        decide(new Decision.Copied(0, 2));
+        assertThat(state.needsRepair(0)).isFalse();
+        assertThat(state.needsCopyOn("n3")).isFalse();
+    }
+
+    @Test
     void aMoveThatAnOlderFormatDidNotRecordNeedsEveryNode() {
         moveAFollowerFromN3ToN4();
         byte[] newest = Codec.of(StateImage.class, Format.V5).encode(StateImage.of(state));

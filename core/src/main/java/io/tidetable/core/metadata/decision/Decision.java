@@ -95,6 +95,10 @@ public sealed interface Decision {
     @Tag(0x31a8)
     record Checkpoint(int partition, long term, long epoch, boolean base) implements Decision {}
 
+    /** R14: the owner has copied the partition's history to the members of the term's replica set that lacked it. Void if the term has ended. */
+    @Tag(0x31a9)
+    record Copied(int partition, long term) implements Decision {}
+
     /** @param touched a bit for each partition that has lineage for this epoch */
     @Tag(0x1557)
     record Commit(CommittedEpoch epoch, byte[] touched, List<Consumed> input) implements Decision {}
