@@ -65,7 +65,7 @@ final class CheckpointPace {
         List<Replica> serving = replicas.serving();
         double pressure = Math.max(
                 replicas.totals().debt().pressure(tuning),
-                new ReplayDebt.Total(0, 0, writingAgeNanos).pressure(tuning));
+                new ReplayDebt.Total(0, 0, writingAgeNanos, 0, 0).pressure(tuning));
         double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
         boolean needsReplacedJob = serving.stream().anyMatch(replica -> state.needsReplacedJob(replica.partition()));
         forDebt = Math.max(needsReplacedJob ? MIN_REPAIR_PACE : MIN_PACE, haste * haste);

@@ -30,12 +30,14 @@ final class CheckpointQueue {
         final Replica replica;
         final long nanos;
         final long bytes;
+        final long growthBytes;
         boolean taken;
 
         Candidate(Replica replica) {
             this.replica = replica;
             nanos = replica.debt.nanos();
             bytes = replica.debt.bytes();
+            growthBytes = replica.debt.growthBytes();
         }
     }
 
@@ -47,11 +49,15 @@ final class CheckpointQueue {
     private final Deque<Candidate> aged = new ArrayDeque<>();
     private long debtNanos;
     private long debtBytes;
+    private long excessGrowthBytes;
 
     /** @param writing whether the replica has a checkpoint under way */
-    CheckpointQueue(Context context, List<Replica> serving, Predicate<Replica> writing, Predicate<Replica> hasShrunk) {
+    CheckpointQueue(Context context, List<Replica> serving, ReplayDebt.Total debt, Predicate<Replica> writing, Predicate<Replica> hasShrunk) {
         ClusterState state = context.state();
         tuning = context.tuning();
+        debtNanos = debt.nanos();
+        debtBytes = debt.bytes();
+        excessGrowthBytes = debt.growthBytes() - ReplayDebt.Total.mostGrowthBytes(tuning, debt.rowBytes());
         long now = context.now();
         long committed = state.committed();
         long wholeEpoch = state.wholeEpoch();
@@ -61,8 +67,6 @@ final class CheckpointQueue {
         for (Replica replica : serving) {
             int partition = replica.partition();
             var candidate = new Candidate(replica);
-            debtNanos += candidate.nanos;
-            debtBytes += candidate.bytes;
             // An accepted replay's head is above every committed epoch, and has its base already.
             if (replica.head == 0 || replica.head > committed || writing.test(replica)) continue;
             if (state.needsRepair(partition) && state.settled(partition)) urgent.addLast(candidate);
@@ -94,12 +98,14 @@ final class CheckpointQueue {
             candidate.taken = true;
             debtNanos -= candidate.nanos;
             debtBytes -= candidate.bytes;
+            excessGrowthBytes -= candidate.growthBytes;
         });
         return next.map(candidate -> candidate.replica);
     }
 
     private Optional<Candidate> forDebt() {
         if (debtNanos > tuning.replayDebt().toNanos()) return deepest(indebted, candidate -> candidate.nanos);
+        if (excessGrowthBytes > 0) return deepest(indebted, candidate -> candidate.growthBytes);
         return debtBytes > tuning.lineageBytes() ? deepest(indebted, candidate -> candidate.bytes) : first(aged);
     }
 

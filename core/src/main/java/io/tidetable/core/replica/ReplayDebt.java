@@ -5,24 +5,43 @@ import java.util.List;
 
 /** The lineage that a partition's checkpoints do not cover, and what those checkpoints have cost. */
 final class ReplayDebt {
+    private static final int LEAST_GROWTH_CHUNKS = 32;
+    private static final int GROWTH_DIVISOR = 32;
+
     record Amount(long nanos, long bytes, long sinceNanos) {
         static final Amount NONE = new Amount(0, 0, 0);
     }
 
-    /** The debt of several partitions. */
-    record Total(long nanos, long bytes, long oldestNanos) {
+    /**
+     * The debt of several partitions.
+     *
+     * @param growthBytes the part of the lineage that has added rows
+     * @param rowBytes the memory of their rows
+     */
+    record Total(long nanos, long bytes, long oldestNanos, long growthBytes, long rowBytes) {
+        /**
+         * The lineage of an import is as large as its rows, and its files are freed only once every partition has a checkpoint. So checkpoints
+         * follow an import closely, or the disks would hold all rows twice.
+         */
+        static long mostGrowthBytes(Tuning tuning, long rowBytes) {
+            return Math.max((long) LEAST_GROWTH_CHUNKS * tuning.chunkBytes(), rowBytes / GROWTH_DIVISOR);
+        }
+
         /** As a multiple of the limit that it exceeds most. */
         double pressure(Tuning tuning) {
             double ofTime = (double) nanos / Math.max(1, tuning.replayDebt().toNanos());
             double ofAge =
                     (double) oldestNanos / Math.max(1, tuning.checkpointAge().toNanos());
-            return Math.max(Math.max(ofTime, ofAge), (double) bytes / tuning.lineageBytes());
+            double ofGrowth = (double) growthBytes / mostGrowthBytes(tuning, rowBytes);
+            return Math.max(Math.max(ofTime, ofAge), Math.max(ofGrowth, (double) bytes / tuning.lineageBytes()));
         }
     }
 
     private long nanos;
     private long bytes;
     private long sinceNanos;
+    private long growthBytes;
+    private long mostMemoryBytes;
     private long checkpointed;
     private long baseBytes;
     private long deltaBytes;
@@ -33,18 +52,32 @@ final class ReplayDebt {
         long nanos = 0;
         long bytes = 0;
         long oldestNanos = 0;
+        long growthBytes = 0;
+        long rowBytes = 0;
         for (Replica replica : replicas) {
             nanos += replica.debt.nanos;
             bytes += replica.debt.bytes;
+            growthBytes += replica.debt.growthBytes;
+            rowBytes += replica.debt.mostMemoryBytes;
             oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
         }
-        return new Total(nanos, bytes, oldestNanos);
+        return new Total(nanos, bytes, oldestNanos, growthBytes, rowBytes);
     }
 
     void add(long busyNanos, long lineageBytes, long now) {
         if (bytes == 0) sinceNanos = now;
         nanos += busyNanos;
         bytes += lineageBytes;
+    }
+
+    /** Call with the memory of the rows, after an epoch that has left that much lineage. */
+    void noteGrowth(long memoryBytes, long lineageBytes) {
+        growthBytes += Math.clamp(memoryBytes - mostMemoryBytes, 0, lineageBytes);
+        mostMemoryBytes = Math.max(mostMemoryBytes, memoryBytes);
+    }
+
+    long growthBytes() {
+        return growthBytes;
     }
 
     /** For a replica that is not serving, whose debt the owner's checkpoints pay. */
@@ -70,6 +103,7 @@ final class ReplayDebt {
         Amount cleared = new Amount(nanos, bytes, sinceNanos);
         nanos = 0;
         bytes = 0;
+        growthBytes = 0;
         return cleared;
     }
 
@@ -79,9 +113,9 @@ final class ReplayDebt {
         if (amount.bytes > 0) sinceNanos = amount.sinceNanos;
     }
 
-    /** Deltas are worth it until they add up to most of a base, which recovery would then load twice over. */
+    /** Deltas are worth it until they add up to a third of a base. Each disk keeps them beside it, and a load reads them all. */
     boolean wantsBase() {
-        return deltaBytes + expectedDeltaBytes >= baseBytes * 2 / 3;
+        return deltaBytes + expectedDeltaBytes >= baseBytes / 3;
     }
 
     /** @param rowBytes what the rows took in memory and in the spill file, when the checkpoint began */

@@ -168,6 +168,7 @@ public final class Replica {
         fileRequestIds();
         if (updates.entries().length > 0) unfiled = updates;
         debt.add(busyNanos, lineageBytes, now);
+        debt.noteGrowth(rows.bytes(), lineageBytes);
         headBytes = lineageBytes;
     }
 }
