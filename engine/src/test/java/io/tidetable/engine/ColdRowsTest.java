@@ -62,6 +62,26 @@ class ColdRowsTest {
     }
 
     @Test
+    void aStandbysDormantRowsGoBeforeAnOwnersButItsActiveRowsStay() {
+        Rows standby = rig.engine.create(0);
+        for (int epoch = 0; epoch < 60; epoch++) {
+            int tenth = Math.min(epoch, 9);
+            send(IntStream.range(tenth * ROWS / 10, (tenth + 1) * ROWS / 10));
+            rig.retain(rig.commit(), 0);
+            rig.replay(standby, rig.committed - 1);
+            rig.tidy();
+        }
+        long bytes = standby.bytes() / 10;
+
+        for (int i = 0; i < 7; i++)
+            rig.engine.coldRows().spill(new ColdRows.Order(bytes, rig.committed, Set.of(), Set.of(standby), true));
+
+        assertThat(IntStream.range(0, ROWS)).noneMatch(this::isCold);
+        assertThat(IntStream.range(0, ROWS / 2)).allMatch(key -> isCold(standby, key));
+        assertThat(IntStream.range(ROWS * 9 / 10, ROWS)).noneMatch(key -> isCold(standby, key));
+    }
+
+    @Test
     void theBuffersWithWhichWritersSpillAreFreedOnRequest() {
         rig.engine.coldRows().follow(_ -> true);
         write(IntStream.range(0, 100));
@@ -257,7 +277,7 @@ class ColdRowsTest {
     }
 
     private ColdRows.Outcome spill(long bytes) {
-        return rig.engine.coldRows().spill(new ColdRows.Order(bytes, rig.committed, Set.of(), false));
+        return rig.engine.coldRows().spill(new ColdRows.Order(bytes, rig.committed, Set.of(), Set.of(), false));
     }
 
     private Status.Spill usage() {
@@ -265,8 +285,12 @@ class ColdRowsTest {
     }
 
     private boolean isCold(int key) {
+        return isCold(rig.rows[0], key);
+    }
+
+    private boolean isCold(Rows rows, int key) {
         try {
-            rig.rows[0].read(1, Packing.utf8("k" + key), rig.committed, 0);
+            rows.read(1, Packing.utf8("k" + key), rig.committed, 0);
             return false;
         } catch (Rows.ColdException _) {
             return true;

@@ -275,7 +275,7 @@ final class Rig implements AutoCloseable {
     }
 
     void spill(long bytes, long tidyThrough) {
-        engine.coldRows().spill(new ColdRows.Order(bytes, tidyThrough, Set.of(), true));
+        engine.coldRows().spill(new ColdRows.Order(bytes, tidyThrough, Set.of(), Set.of(), true));
     }
 
     void tidy() {

@@ -74,7 +74,7 @@ public final class Replicas {
         this.state = context.state();
         this.changed = changed;
         this.programs = programs;
-        spilling = new Spilling(context, this::loading);
+        spilling = new Spilling(context, this::loading, this::standbys);
         room = new StandbyBudget(context, lease, spilling);
         loads = new Loads(context, replicator, programs, room, this::loaded);
         standbyApplier = new StandbyApplier(context, programs, this::stepped);

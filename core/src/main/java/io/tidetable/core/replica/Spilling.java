@@ -40,6 +40,7 @@ public final class Spilling {
     private final Context context;
     private final ColdRows coldRows;
     private final Supplier<List<Replica>> loading;
+    private final Supplier<List<Replica>> standbys;
     private ColdRows.Outcome last = new ColdRows.Outcome(0, 0, false, "");
     private boolean running;
     private boolean loadsLackRoom;
@@ -52,9 +53,10 @@ public final class Spilling {
     private long roomyNanos;
 
     /** @param loading the replicas that are being loaded */
-    Spilling(Context context, Supplier<List<Replica>> loading) {
+    Spilling(Context context, Supplier<List<Replica>> loading, Supplier<List<Replica>> standbys) {
         this.context = context;
         this.loading = loading;
+        this.standbys = standbys;
         coldRows = context.ports().engine().coldRows();
         coldRows.follow(this::writersSpill);
         roomyNanos = context.now();
@@ -96,6 +98,7 @@ public final class Spilling {
                 Math.clamp(dueBytes(surplusBytes), 0, MAX_TASK_BYTES),
                 context.state().committed(),
                 spared(fruitless && context.host().memoryPressure() >= 1),
+                standbys.get().stream().map(Replica::rows).collect(Collectors.toSet()),
                 context.host().memoryPressure() >= RECENT_FROM);
         running = true;
         context.workers().runOnDisk(() -> {

@@ -46,7 +46,7 @@ final class Evictor implements ColdRows {
     public Outcome spill(Order order) {
         if (order.bytes() > 0) store.partitions().forEach(Partition::freeAborted);
         long memoryBytes = store.memoryBytes();
-        var ages = new RowAges(store, order.spared());
+        var ages = new RowAges(store, order);
         long lastingBytes = Math.max(0, Math.min(memoryBytes, store.memoryBytes()) - ages.spillableBytes());
         String failure = "";
         freedBytes = 0;
@@ -95,7 +95,8 @@ final class Evictor implements ColdRows {
                 evicting.step(table -> table.stubs.spillableBytes() > 0, (partition, table, entries, first) -> {
                     if (first) partition.tidy(order.committed());
                     if (first && !addPinned(partition, table)) return 0;
-                    long upTo = order.takesRecent() ? oldUpTo : Math.min(oldUpTo, partition.oldestHeld());
+                    long old = ages.lastAsOldAs(oldUpTo, partition);
+                    long upTo = order.takesRecent() ? old : Math.min(old, partition.oldestHeld());
                     return addOld(partition, table, entries, upTo);
                 });
             // The next round would meet the same rows again.

@@ -22,9 +22,10 @@ public interface ColdRows {
      * @param bytes how much memory to free; 0 to see only to the file
      * @param committed the newest committed epoch
      * @param spared partitions whose rows must stay
+     * @param standbys partitions that nobody reads or waits for, whose rows go sooner
      * @param takesRecent whether the rows that the last few epochs have written may go too
      */
-    record Order(long bytes, long committed, Set<Rows> spared, boolean takesRecent) {}
+    record Order(long bytes, long committed, Set<Rows> spared, Set<Rows> standbys, boolean takesRecent) {}
 
     /**
      * @param lastingBytes about how much memory the rows would take if all were spilled that can be
