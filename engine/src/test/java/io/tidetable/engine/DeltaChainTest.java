@@ -102,6 +102,27 @@ class DeltaChainTest {
         }
     }
 
+    /** Fetching a cold row makes it a version of that epoch, although the fold then finds it expired. */
+    @Test
+    void aDeltaLoadsOverABaseThatHasLeftOutExpiredRows() {
+        try (Rig wide = new Rig(job(new Shape(1024, false, Rig.time(2), 0)), 1, 1)) {
+            changeEveryRow(wide, 1);
+            wide.spill(Long.MAX_VALUE, 0);
+            wide.commit();
+            long since = wide.commit();
+            List<byte[]> base = Rig.drain(wide.rows[0].checkpoint(0, since), 1 << 20);
+            sendToEveryRow(wide, Action.LOOK, 0);
+
+            Rows loaded = wide.engine.create(0);
+            for (byte[] chunk : base) loaded.restore(wide.catalog, since, chunk);
+            for (byte[] chunk : Rig.drain(wide.rows[0].checkpoint(since, wide.committed), 1 << 20))
+                loaded.restore(wide.catalog, wide.committed, chunk);
+
+            wide.rows[0] = loaded;
+            assertThat(wide.scan("rows", wide.committed)).isEmpty();
+        }
+    }
+
     private static Rig filled() {
         Rig wide = new Rig(job(new Shape(1024, false, 0, 0)), 1, 1);
         changeEveryRow(wide, 1);
@@ -109,10 +130,14 @@ class DeltaChainTest {
     }
 
     private static void changeEveryRow(Rig wide, long element) {
+        sendToEveryRow(wide, Action.FLOAT, element);
+    }
+
+    private static void sendToEveryRow(Rig wide, Action action, long number) {
         wide.send(
                         "events",
                         IntStream.range(0, 300)
-                                .mapToObj(key -> Packing.pack("key-" + key, Action.FLOAT.ordinal(), element, false))
+                                .mapToObj(key -> Packing.pack("key-" + key, action.ordinal(), number, false))
                                 .toArray(byte[][]::new))
                 .commit();
     }
@@ -210,6 +235,7 @@ class DeltaChainTest {
                     case LOOK -> {}
                     case DELETE -> row.delete();
                 }
+                if (n % 4 == 3 && row.exists()) row.add(count, 1);
                 if (event.get(fails)) throw new IllegalStateException("told to fail");
             });
         };
