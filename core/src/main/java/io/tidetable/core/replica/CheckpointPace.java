@@ -1,5 +1,6 @@
 package io.tidetable.core.replica;
 
+import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
@@ -57,14 +58,16 @@ final class CheckpointPace {
      * @param writingBytes the size of all such lineage
      */
     void watch(long writingAgeNanos, long writingBytes) {
-        behind = replicas.totals().debt().bytes() + writingBytes >= FULL_PACE_PRESSURE * tuning.lineageBytes();
+        ReplayDebt.Total debt = replicas.totals().debt();
+        behind = debt.bytes() + writingBytes >= FULL_PACE_PRESSURE * tuning.lineageBytes()
+                || debt.growthBytes() >= FULL_PACE_PRESSURE * debt.mostGrowthBytes(tuning);
         long now = context.now();
         if (calm()) calmNanos = now;
         if (now - seenNanos < state.intervalNanos() || givesWay()) return;
         seenNanos = now;
         List<Replica> serving = replicas.serving();
         double pressure = Math.max(
-                replicas.totals().debt().pressure(tuning),
+debt.pressure(tuning),
                 new ReplayDebt.Total(0, 0, writingAgeNanos, 0, 0).pressure(tuning));
         double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
         boolean needsReplacedJob = serving.stream().anyMatch(replica -> state.needsReplacedJob(replica.partition()));
@@ -110,6 +113,11 @@ final class CheckpointPace {
     /** In bytes a second, or 0 while no repair is to be made. */
     double ofRepair() {
         return givesWay() ? 0 : forRepair * tuning.bulkBytesPerSecond();
+    }
+
+    /** In bytes a second. A copy of a history goes to one disk, and a checkpoint to three. */
+    double ofCopies() {
+        return Math.min(1, ReplicaSet.SIZE * share()) * tuning.bulkBytesPerSecond();
     }
 
     Pace full() {

@@ -57,7 +57,7 @@ final class CheckpointQueue {
         tuning = context.tuning();
         debtNanos = debt.nanos();
         debtBytes = debt.bytes();
-        excessGrowthBytes = debt.growthBytes() - ReplayDebt.Total.mostGrowthBytes(tuning, debt.rowBytes());
+        excessGrowthBytes = debt.growthBytes() - debt.mostGrowthBytes(tuning);
         long now = context.now();
         long committed = state.committed();
         long wholeEpoch = state.wholeEpoch();

@@ -80,7 +80,7 @@ public final class Checkpointer {
         copies = new RepairCopies(
                 context,
                 replicator,
-                (bytes, send) -> pacer.add(bytes, pace.next().bytesPerSecond(), () -> false, send),
+                (bytes, send) -> pacer.add(bytes, pace.ofCopies(), () -> false, send),
                 this::startDue);
         queue = new Survey<>(context, this::survey);
     }

@@ -23,7 +23,7 @@ final class ReplayDebt {
          * The lineage of an import is as large as its rows, and its files are freed only once every partition has a checkpoint. So checkpoints
          * follow an import closely, or the disks would hold all rows twice.
          */
-        static long mostGrowthBytes(Tuning tuning, long rowBytes) {
+        long mostGrowthBytes(Tuning tuning) {
             return Math.max((long) LEAST_GROWTH_CHUNKS * tuning.chunkBytes(), rowBytes / GROWTH_DIVISOR);
         }
 
@@ -32,7 +32,7 @@ final class ReplayDebt {
             double ofTime = (double) nanos / Math.max(1, tuning.replayDebt().toNanos());
             double ofAge =
                     (double) oldestNanos / Math.max(1, tuning.checkpointAge().toNanos());
-            double ofGrowth = (double) growthBytes / mostGrowthBytes(tuning, rowBytes);
+            double ofGrowth = (double) growthBytes / mostGrowthBytes(tuning);
             return Math.max(Math.max(ofTime, ofAge), Math.max(ofGrowth, (double) bytes / tuning.lineageBytes()));
         }
     }

@@ -26,6 +26,9 @@ public final class Segments {
      */
     private static final int SEALS_PER_DELETION = 16;
 
+    /** A store of checkpoints may hold this many full files of dead chunks, or a quarter of its live bytes if that is more. */
+    private static final int DEAD_CHECKPOINT_FILES = 16;
+
     private final Folder folder;
     private final String prefix;
     private final ChunkId.Kind kind;
@@ -139,25 +142,32 @@ public final class Segments {
     }
 
     /**
-     * The emptiest file, if sealed files take over 1.75 times their live bytes. Lineage dies evenly and settles at twice by
+     * The emptiest file, if sealed files hold too many dead bytes. Lineage dies evenly and settles at twice by
      * itself, and epochs wait while its small chunks are copied. So a large file or store is left alone while it is still
      * emptying, up to three times the most that has been live. The present live bytes would not do: they dip as a cycle of
      * checkpoints ends, just before the old files die.
      */
     @Nullable
     Segment toCompact() {
+        double allowance = allowance();
         long sealedLiveBytes = 0;
         Segment emptiest = null;
         for (Segment segment : sealed) {
             sealedLiveBytes += segment.liveBytes;
-            if (segment.dense || segment.liveBytes == 0 || fill(segment) > 4.0 / 7) continue;
+            if (segment.dense || segment.liveBytes == 0 || fill(segment) * allowance > 1) continue;
             if (emptiest == null || fill(segment) < fill(emptiest)) emptiest = segment;
         }
         if (emptiest == null) return null;
         boolean large = isLarge(emptiest) || fileBytes() >= folder.sizes().largeFileBytes();
         boolean waits = kind == ChunkId.Kind.LINEAGE && large && emptiest.emptying;
-        double mostBytes = waits ? 3.0 * Math.max(mostLiveBytes, sealedLiveBytes) : 1.75 * sealedLiveBytes;
+        double mostBytes = waits ? 3.0 * Math.max(mostLiveBytes, sealedLiveBytes) : allowance * sealedLiveBytes;
         return diskBytes(sealed) > mostBytes + fileBytes() ? emptiest : null;
+    }
+
+    /** How much disk a live byte may take. Compaction costs more the lower this is, so only a large store of checkpoints saves on it. */
+    private double allowance() {
+        double deadBytes = (double) DEAD_CHECKPOINT_FILES * folder.sizes().fileBytes();
+        return kind == ChunkId.Kind.LINEAGE ? 1.75 : 1 + Math.clamp(deadBytes / Math.max(1, liveBytes), 0.25, 0.75);
     }
 
     /** A file that holds the bytes of a dropped chunk of that epoch or an earlier one. Spares come first, or they would be reused. */
