@@ -1,6 +1,5 @@
 package io.tidetable.engine;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.RowUpdate;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -156,7 +156,9 @@ class DeltaChainTest {
         if (random.nextInt(5) == 0) rig.update("rows", key(), new RowUpdate.Edit(1, true, Packing.pack(7L)));
         for (int events = random.nextInt(14); events > 0; events--) {
             Action action = Action.values()[random.nextInt(Action.values().length - (random.nextInt(3) == 0 ? 0 : 1))];
-            rig.send("events", Packing.pack(key(), action.ordinal(), (long) random.nextInt(BLOB_BYTES), random.nextInt(6) == 0));
+            rig.send(
+                    "events",
+                    Packing.pack(key(), action.ordinal(), (long) random.nextInt(BLOB_BYTES), random.nextInt(6) == 0));
         }
         if (random.nextInt(5) == 0) rig.abortAfter(1);
         else rig.commit();
@@ -193,7 +195,10 @@ class DeltaChainTest {
 
     private List<String> rowsAndDeadlines(Rows rows) {
         Rows.Cursor scan = rows.scan(rig.catalog.tableIndex("rows"), rig.committed, Rig.time(rig.committed), true);
-        return Rig.drain(scan, 1).stream().filter(row -> row.length > 0).map(HexFormat.of()::formatHex).toList();
+        return Rig.drain(scan, 1).stream()
+                .filter(row -> row.length > 0)
+                .map(HexFormat.of()::formatHex)
+                .toList();
     }
 
     /** Behind a long key, the note of a row's changes lies beyond what each write saves anyway. */

@@ -44,9 +44,12 @@ class RepairByCopyTest extends Script {
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToReplicator.Copy copy) sentBytes += copy.batch().bytes();
+                if (message instanceof ToReplicator.Copy copy)
+                    sentBytes += copy.batch().bytes();
                 if (message instanceof ToReplicator.Store store && !from.equals(to))
-                    sentBytes += store.batches().stream().mapToLong(ChunkBatch::bytes).sum();
+                    sentBytes += store.batches().stream()
+                            .mapToLong(ChunkBatch::bytes)
+                            .sum();
             }
         });
 
@@ -58,7 +61,11 @@ class RepairByCopyTest extends Script {
     @Test
     void theNewcomerAloneCanRebuildThePartition() {
         List<Server> holders = holders(0);
-        Server lost = holders.stream().skip(1).filter(server -> !server.equals(leader())).findFirst().orElseThrow();
+        Server lost = holders.stream()
+                .skip(1)
+                .filter(server -> !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
         loseAndRepair(lost);
 
         world.servers.forEach(Server::cutPower);
@@ -71,7 +78,12 @@ class RepairByCopyTest extends Script {
 
     private void loseAndRepair(Server lost) {
         lost.cutPower();
-        within(120, () -> state.member(lost.name) == null && partitions().allMatch(p -> state.settled(p) && state.placement(p).complete()));
+        within(
+                120,
+                () -> state.member(lost.name) == null
+                        && partitions()
+                                .allMatch(p ->
+                                        state.settled(p) && state.placement(p).complete()));
     }
 
     private List<Server> holders(int partition) {

@@ -49,7 +49,11 @@ public final class HistoryCopy {
     private Runnable ended = () -> {};
 
     private HistoryCopy(
-            Context context, HistoryReplicator replicator, int partition, List<ChunkStore.Held> chain, List<Peer> followers) {
+            Context context,
+            HistoryReplicator replicator,
+            int partition,
+            List<ChunkStore.Held> chain,
+            List<Peer> followers) {
         this.context = context;
         this.replicator = replicator;
         this.partition = partition;
@@ -59,7 +63,8 @@ public final class HistoryCopy {
     }
 
     /** Empty if this disk cannot rebuild the partition, or if a base of rows of that size would send the two followers less. */
-    public static Optional<HistoryCopy> plan(Context context, HistoryReplicator replicator, int partition, long rowBytes) {
+    public static Optional<HistoryCopy> plan(
+            Context context, HistoryReplicator replicator, int partition, long rowBytes) {
         ClusterState state = context.state();
         Placement placement = state.placement(partition);
         List<Peer> lacking = placement.assigned().peers().stream()
@@ -70,8 +75,11 @@ public final class HistoryCopy {
         return replicator
                 .ownChain(partition)
                 .map(copies -> copies.stream().map(History.Copy::held).toList())
-                .filter(chain ->
-                        lacking.size() * chain.stream().mapToLong(held -> held.bytes() + chunkCost).sum() <= 2 * rowBytes)
+                .filter(chain -> lacking.size()
+                                * chain.stream()
+                                        .mapToLong(held -> held.bytes() + chunkCost)
+                                        .sum()
+                        <= 2 * rowBytes)
                 .map(chain -> new HistoryCopy(context, replicator, partition, chain, lacking));
     }
 

@@ -84,7 +84,8 @@ final class Partitions {
         Placement placement = placements[partition];
         if (placement.fullyCopied()) return;
         List<String> names = placement.assigned().names();
-        placements[partition] = new Placement(placement.assigned(), placement.active(), names, placement.transferTarget());
+        placements[partition] =
+                new Placement(placement.assigned(), placement.active(), names, placement.transferTarget());
         temporaryReplicas.nowInSync(partition, names);
         moves.endIfComplete(partition, placements[partition]);
     }

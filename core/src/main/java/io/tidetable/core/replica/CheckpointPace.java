@@ -1,10 +1,10 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.spi.engine.Engine;
 import java.util.List;
 
@@ -66,9 +66,8 @@ final class CheckpointPace {
         if (now - seenNanos < state.intervalNanos() || givesWay()) return;
         seenNanos = now;
         List<Replica> serving = replicas.serving();
-        double pressure = Math.max(
-debt.pressure(tuning),
-                new ReplayDebt.Total(0, 0, writingAgeNanos, 0, 0).pressure(tuning));
+        double pressure =
+                Math.max(debt.pressure(tuning), new ReplayDebt.Total(0, 0, writingAgeNanos, 0, 0).pressure(tuning));
         double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
         boolean needsReplacedJob = serving.stream().anyMatch(replica -> state.needsReplacedJob(replica.partition()));
         forDebt = Math.max(needsReplacedJob ? MIN_REPAIR_PACE : MIN_PACE, haste * haste);

@@ -52,7 +52,12 @@ final class CheckpointQueue {
     private long excessGrowthBytes;
 
     /** @param writing whether the replica has a checkpoint under way */
-    CheckpointQueue(Context context, List<Replica> serving, ReplayDebt.Total debt, Predicate<Replica> writing, Predicate<Replica> hasShrunk) {
+    CheckpointQueue(
+            Context context,
+            List<Replica> serving,
+            ReplayDebt.Total debt,
+            Predicate<Replica> writing,
+            Predicate<Replica> hasShrunk) {
         ClusterState state = context.state();
         tuning = context.tuning();
         debtNanos = debt.nanos();

@@ -153,7 +153,8 @@ public final class Checkpointer {
             replica.needsNewHead = sparesLoad(replica) && !isWriting(replica) && !hasHeadPastBase(replica);
             awaitsHeads |= replica.needsNewHead;
         }
-        return new CheckpointQueue(context, serving, ReplayDebt.total(serving, context.now()), this::isWriting, this::hasShrunk);
+        return new CheckpointQueue(
+                context, serving, ReplayDebt.total(serving, context.now()), this::isWriting, this::hasShrunk);
     }
 
     private boolean isWriting(Replica replica) {

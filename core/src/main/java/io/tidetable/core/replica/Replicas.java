@@ -227,7 +227,8 @@ public final class Replicas {
     }
 
     public RowBudget rowBudget() {
-        return room.forOwned(serving.size() + loads.running(), standbys().size(), loads.lackRoom(), loads.buildsStandbys());
+        return room.forOwned(
+                serving.size() + loads.running(), standbys().size(), loads.lackRoom(), loads.buildsStandbys());
     }
 
     /** R9: the replica, if this incarnation owns the partition and has run or replayed it through its head. */

@@ -2,8 +2,8 @@ package io.tidetable.engine.store;
 
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.codec.MalformedException;
 
 /** Applies the rows of a chunk that hold only what has changed, to the rows that the earlier checkpoints have left. It takes a batch of one table at a time. */
 final class ChangeLoader {
@@ -81,7 +81,8 @@ final class ChangeLoader {
         if (inFixed > 0) Memory.copy(from, draft.writable(offset, inFixed), inFixed);
         int inTail = length - inFixed;
         if (inTail > 0)
-            Memory.copy(from + inFixed, draft.writable(draft.fixedBytes + offset + inFixed - fixedBytes, inTail), inTail);
+            Memory.copy(
+                    from + inFixed, draft.writable(draft.fixedBytes + offset + inFixed - fixedBytes, inTail), inTail);
     }
 
     private void require(boolean holds, String otherwise) {

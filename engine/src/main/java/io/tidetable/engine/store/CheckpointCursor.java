@@ -1,9 +1,9 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.engine.store.row.RowLayout;
-import io.tidetable.engine.store.row.Changes;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.store.row.Changes;
+import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.engine.store.row.Version;
 import java.util.List;
 import java.util.Objects;
@@ -85,7 +85,8 @@ final class CheckpointCursor implements Rows.Cursor {
         Buffer fields = layout.pack(row, scratch.packed);
         int kind = deleted ? DELETED : (form & Version.MARKED) != 0 ? EXPIRING : LASTING;
         // A vector of zeros packs to less than its changes.
-        if (mayLeaveOutUnchanged(row, form) && changes(row, form, layout, scratch.changes).size() < fields.size()) {
+        if (mayLeaveOutUnchanged(row, form)
+                && changes(row, form, layout, scratch.changes).size() < fields.size()) {
             kind = CHANGED;
             fields = scratch.changes;
         }
@@ -100,7 +101,8 @@ final class CheckpointCursor implements Rows.Cursor {
         return since != 0
                 && Changes.reachBackTo(row, since)
                 && ((form & Version.MARKED) == 0
-                        || (table < rules.size() && Version.mark(row, form) > rules.get(table).timeMillis()));
+                        || (table < rules.size()
+                                && Version.mark(row, form) > rules.get(table).timeMillis()));
     }
 
     private static Buffer changes(long row, int form, RowLayout layout, Buffer out) {

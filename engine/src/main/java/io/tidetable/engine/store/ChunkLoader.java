@@ -1,9 +1,8 @@
 package io.tidetable.engine.store;
 
-import org.jspecify.annotations.Nullable;
-import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.store.row.RowFilling;
 import io.tidetable.engine.store.row.RowHeap;
 import io.tidetable.engine.store.row.RowLayout;
@@ -13,6 +12,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a chunk that a {@link CheckpointCursor} made. A checkpoint has each key once, so several threads may load its
@@ -60,8 +60,8 @@ final class ChunkLoader {
         PackedReader in = new PackedReader(chunk, 0, chunk.length);
         long format = in.varint();
         if (format != CheckpointCursor.BASE_FORMAT && format != CheckpointCursor.DELTA_FORMAT)
-            throw new MalformedException(
-                    "a checkpoint has format " + format + ", but this version reads up to " + CheckpointCursor.DELTA_FORMAT);
+            throw new MalformedException("a checkpoint has format " + format + ", but this version reads up to "
+                    + CheckpointCursor.DELTA_FORMAT);
         copy = scratch.out.fill(chunk, 0, chunk.length);
         int from = Math.max(start, in.position());
         while (from < chunk.length && hasRoom.getAsBoolean()) from = loadTable(chunk, from, hasRoom);
@@ -139,7 +139,10 @@ final class ChunkLoader {
         Memory.copy(keys[index], row + Version.HEADER_BYTES, Version.keyLength(form));
         if (deadlines[index] != Long.MAX_VALUE) Memory.putLong(row + Version.markOffset(form), deadlines[index]);
         if (Version.hasChanges(form))
-            Changes.start(row + Version.fieldsOffset(form), heap.capacity(versions[index]) - Version.fieldsOffset(form), epoch);
+            Changes.start(
+                    row + Version.fieldsOffset(form),
+                    heap.capacity(versions[index]) - Version.fieldsOffset(form),
+                    epoch);
         filling.fill(fields, row + Version.fieldsOffset(form));
         partition.store.largeIntegers.markRow(table, filling.layout, row + Version.fieldsOffset(form));
     }

@@ -53,7 +53,9 @@ final class RowAges {
     /** The last epoch whose rows in that partition count as written by that one. */
     long lastAsOldAs(long epoch, Partition partition) {
         long age = order.committed() - epoch;
-        return age > 0 && order.standbys().contains(partition) ? order.committed() - Math.ceilDiv(age, STANDBY_AGING) : epoch;
+        return age > 0 && order.standbys().contains(partition)
+                ? order.committed() - Math.ceilDiv(age, STANDBY_AGING)
+                : epoch;
     }
 
     private long countedEpoch(long epoch, Partition partition) {

@@ -1,8 +1,8 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.row.Chains;
+import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.store.row.Patch;
 import io.tidetable.engine.store.row.RankHints;
 import io.tidetable.engine.store.row.RowFilling;

@@ -1,6 +1,5 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
@@ -8,6 +7,7 @@ import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.spill.SpilledRecords;
 import io.tidetable.engine.store.row.Chains;
+import io.tidetable.engine.store.row.Changes;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Patch;
 import io.tidetable.engine.store.row.RankHints;

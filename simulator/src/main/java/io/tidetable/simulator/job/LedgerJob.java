@@ -1,7 +1,7 @@
 package io.tidetable.simulator.job;
 
-import io.tidetable.api.FloatsField;
 import io.tidetable.api.Context;
+import io.tidetable.api.FloatsField;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
