@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import io.tidetable.core.controller.placement.FailoverRehearsal;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
@@ -62,6 +63,11 @@ public final class Node {
     /** What each voter applies the control log to. */
     public static ControlLog.Machine newMachine() {
         return new ClusterState();
+    }
+
+    /** Call once in a process, on any thread. It only makes the first failover quicker. */
+    public static void rehearseFailover() {
+        var _ = FailoverRehearsal.run();
     }
 
     /** On the protocol thread. */

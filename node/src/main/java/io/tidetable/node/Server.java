@@ -71,6 +71,9 @@ public final class Server {
     /** For how long a node goes on serving after {@code /readyz} has begun to fail, so that load balancers notice and requests end. */
     private static final Duration STOP_NOTICE = Duration.ofSeconds(5);
 
+    /** The start itself needs the cores first. */
+    private static final Duration REHEARSAL_DELAY = Duration.ofSeconds(3);
+
     private final ServerConfig config;
     private final Gathering gathering;
     private final Parentage parentage;
@@ -178,6 +181,9 @@ public final class Server {
                     freeTime,
                     UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
             supervisor = Optional.of(new Supervisor(around, acceptor, stopped, registry));
+            if (!isForDev())
+                CompletableFuture.delayedExecutor(REHEARSAL_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                        .execute(Node::rehearseFailover);
             supervisor.get().run();
         }
         stopped.join();
