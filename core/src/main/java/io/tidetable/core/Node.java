@@ -1,9 +1,9 @@
 package io.tidetable.core;
 
-import io.tidetable.core.controller.placement.FailoverRehearsal;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
+import io.tidetable.core.controller.placement.FailoverRehearsal;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Lease;

@@ -53,7 +53,8 @@ public final class FailoverRehearsal {
         for (Decision.Assign term : terms) {
             Placement placement = state.placement(term.partition());
             List<String> inSync = aboutMembers.isEmpty() ? term.replicaSet() : placement.inSync();
-            segments.add(new Decision.Activate(term.partition(), placement.assigned().term(), inSync));
+            segments.add(
+                    new Decision.Activate(term.partition(), placement.assigned().term(), inSync));
         }
         apply(segments);
     }
