@@ -5,6 +5,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.consensus.net.Sockets;
 import io.tidetable.wire.view.Problem;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -33,6 +36,9 @@ public final class CertificateWatcher implements AutoCloseable {
     private final Supplier<List<String>> peers;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("certificates").daemon().factory());
+    /** Checking signatures every second would take an idle node more than all its other work. */
+    private List<ByteBuffer> filesInUse = List.of();
+
     private String lastFault = "";
     private volatile String refusal = "";
 
@@ -71,8 +77,14 @@ public final class CertificateWatcher implements AutoCloseable {
     void look() {
         String fault = "";
         try {
-            Identity next = Identity.read(secrets);
-            if (!next.equals(live.get())) adopt(next);
+            List<ByteBuffer> files = new ArrayList<>();
+            for (Path file : List.of(secrets.certificate(), secrets.key(), secrets.authority()))
+                files.add(ByteBuffer.wrap(Files.readAllBytes(file)));
+            if (!files.equals(filesInUse)) {
+                Identity next = Identity.read(secrets);
+                if (!next.equals(live.get())) adopt(next);
+                filesInUse = files;
+            }
         } catch (IOException | RuntimeException e) {
             fault = e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
         }
@@ -94,7 +106,8 @@ public final class CertificateWatcher implements AutoCloseable {
                                 case OF_THIS_NODE ->
                                     "the node at %s does not trust the new certificate: add its authority to authority.pem on all nodes first"
                                             .formatted(peer);
-                                case NO_ANSWER -> "the node at %s has not said yet whether it accepts the new ones".formatted(peer);
+                                case NO_ANSWER ->
+                                    "the node at %s has not said yet whether it accepts the new ones".formatted(peer);
                                 case OF_THE_PEER ->
                                     "the new authority.pem lacks the authority of the node at %s: give all nodes their new certificates first"
                                             .formatted(peer);
