@@ -55,13 +55,16 @@ public final class PlainReads {
         int tables = seen.catalog().tables().size();
         long selected = 0;
         long own = 0;
+        long checkedTables = 0;
         for (int read = 0; read < batch.size(); read++) {
             int table = asked.table(read);
             // Table 0 has the dead letters, which are not placed by their hash.
             if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
+            long tableBit = table < Long.SIZE ? 1L << table : 0;
             // The batch has one stale mark for all its tables.
-            if (seen.newest().isUnfinished(table)) continue;
-            if (seen.replaced(table) || (!witnessed && (asked.pooled() || asked.own(read)))) continue;
+            if ((checkedTables & tableBit) == 0 && (seen.newest().isUnfinished(table) || seen.replaced(table))) continue;
+            checkedTables |= tableBit;
+            if (!witnessed && (asked.pooled() || asked.own(read))) continue;
             if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
             batch.hashKey(read);
             selected |= 1L << read;

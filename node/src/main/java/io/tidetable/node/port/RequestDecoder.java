@@ -102,21 +102,22 @@ final class RequestDecoder extends ByteToMessageDecoder {
         long length = in.getUnsignedInt(in.readerIndex());
         if (length < HEAD_BYTES - Integer.BYTES || (length > HELLO_BYTES && !listener.isKnown()))
             throw new MalformedException("a frame of " + length + " bytes cannot come here");
-        if (in.readableBytes() < HEAD_BYTES) return false;
-        int headBytes = headBytes(in, length);
-        if (in.readableBytes() < headBytes) return false;
-        long id = in.getLong(in.readerIndex() + headBytes - Long.BYTES);
+        int start = in.readerIndex();
+        if (length <= Limits.FRAME_BYTES && in.readableBytes() - Integer.BYTES >= length) {
+            settle();
+            int at = start + Integer.BYTES;
+            in.readerIndex(at + (int) length);
+            if (!listener.takeUndecoded(in, at, (int) length)) read(in.slice(at, (int) length), id(in, start, length));
+            return true;
+        }
+        if (in.readableBytes() < HEAD_BYTES || in.readableBytes() < headBytes(in, start, length)) return false;
+        long id = id(in, start, length);
         if (length > Limits.FRAME_BYTES) {
             skip(
                     length,
                     id,
                     Refusal.INVALID,
                     "a request holds at most " + Limits.FRAME_BYTES + " bytes, not " + length);
-        } else if (in.readableBytes() - Integer.BYTES >= length) {
-            settle();
-            int at = in.readerIndex() + Integer.BYTES;
-            in.readerIndex(at + (int) length);
-            if (!listener.takeUndecoded(in, at, (int) length)) read(in.slice(at, (int) length), id);
         } else if (length <= SMALL_BYTES || charged > 0 || charge(context, (int) length)) {
             return false;
         } else {
@@ -125,9 +126,13 @@ final class RequestDecoder extends ByteToMessageDecoder {
         return true;
     }
 
+    private static long id(ByteBuf in, int start, long length) {
+        return in.getLong(start + headBytes(in, start, length) - Long.BYTES);
+    }
+
     /** A request with a ticket has a second tag before its id. */
-    private static int headBytes(ByteBuf in, long length) {
-        boolean hasTicket = in.getShort(in.readerIndex() + Integer.BYTES) == TICKETED_TAG;
+    private static int headBytes(ByteBuf in, int start, long length) {
+        boolean hasTicket = in.getShort(start + Integer.BYTES) == TICKETED_TAG;
         return hasTicket && Integer.BYTES + length >= TICKETED_HEAD_BYTES ? TICKETED_HEAD_BYTES : HEAD_BYTES;
     }
 
