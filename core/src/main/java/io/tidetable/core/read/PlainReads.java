@@ -62,7 +62,8 @@ public final class PlainReads {
             if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
             long tableBit = table < Long.SIZE ? 1L << table : 0;
             // The batch has one stale mark for all its tables.
-            if ((checkedTables & tableBit) == 0 && (seen.newest().isUnfinished(table) || seen.replaced(table))) continue;
+            if ((checkedTables & tableBit) == 0 && (seen.newest().isUnfinished(table) || seen.replaced(table)))
+                continue;
             checkedTables |= tableBit;
             if (!witnessed && (asked.pooled() || asked.own(read))) continue;
             if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
