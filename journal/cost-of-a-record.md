@@ -24,6 +24,15 @@ The long records were first ones. Their code had never run, so it ran in the int
 ## What was built
 
 `FailoverRehearsal` plans and applies six failovers of a made-up cluster, three seconds after a process starts, on a thread that nothing waits for. It warms the planner, the codec, the transitions and the layout. It does not warm the roles.
+It takes about 0.35 s of processor time. These are first failovers of six idle nodes on three cores, with and without it in turn, twice:
+
+| | without | with |
+| --- | --- | --- |
+| the record's processor time on a node, ms | 40, 39 | 26, 23 |
+| its wall time, median, ms | 102, 79 | 56, 32 |
+| from its proposal to that of the new segments, ms | 237, 178 | 167, 147 |
+
+Under load it showed no gain: on the 15 nodes above, a first fence took 15.5 ms without it and 16.3 ms with it. Those were single runs of different builds, and the second had twice as many epochs. **The target of 20 ms of wall time is met only by warm records on cores that are not crowded.**
 
 ## What is left
 
