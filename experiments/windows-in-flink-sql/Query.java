@@ -15,7 +15,7 @@ void main(String[] args) throws Exception {
                 t as to_timestamp_ltz(ts, 3), watermark for t as t - interval '10' second)
             with ('connector' = 'filesystem', 'path' = '%s', 'format' = 'csv', 'source.monitor-interval' = '1 h')"""
             .formatted(args[0]));
-    flink.executeSql("create table lately (video string, views bigint) with ('connector' = 'blackhole')");
+    flink.executeSql("create table lately (video string, n bigint) with ('connector' = 'blackhole')");
     flink.executeSql("create table hourly (video string, watch_ms bigint, viewers bigint) with ('connector' = 'blackhole')");
     var queries = flink.createStatementSet();
     queries.addInsertSql("""
@@ -23,7 +23,7 @@ void main(String[] args) throws Exception {
             from table(hop(table events, descriptor(t), interval '10' second, interval '5' minute))
             group by video, window_start, window_end""");
     queries.addInsertSql("""
-                insert into hourly select video, sum(watch_ms), approx_count_distinct(viewer)
+                insert into hourly select video, sum(watch_ms), count(distinct viewer)
                 from table(hop(table events, descriptor(t), interval '1' minute, interval '1' hour))
                 group by video, window_start, window_end""");
     var system = ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
