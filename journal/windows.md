@@ -57,7 +57,8 @@ With `dev` and `ingest` of two CSV files of 5 million events, each half an hour 
 **So the aim of a third of Tidewater's events for each core is missed:** it is 0.26 to 0.33 there, and 0.2 in the engine alone. Packing is the largest part. Next would be to subtract the leaving pane from sums and histograms, and to pack only the newest pane.
 Five cold nodes on three cores took in only about 50,000 events a second in their first minute. That run had no control.
 
-FLINK
+[Flink SQL](../experiments/windows-in-flink-sql) had not finished the first of those files when it was stopped, after 306 s of processor time. Its window operators took 257 s of that. So it needs over 50 µs an event, against our 6.
+That is one run beside other work, with default settings for its state. It counts viewers exactly, since it refuses the estimate in a stream, and has no percentile. It also gives every step's result, while we give only the newest in each epoch. The comparison needs a quiet machine, and someone who tunes Flink.
 
 ## The sketches
 
