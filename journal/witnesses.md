@@ -31,8 +31,24 @@ These still wait for the full spread, since a read lease alone answers them: dep
 | The controller does not wait for a node without rows. | Such a node does not vouch. No test reaches this guard: the asker would also have to be unaware that its neighbour has no rows. |
 | A gate that lets a read pass for lack of a lease could race with the lease's return. | The gate itself refuses the read, or marks it stale. |
 
+## What it gained
+
+Each figure is from one run of 15 nodes. The real ones shared eight cores of a busy machine with the load, and had only the quick compiler. None of these builds had the quicker beat.
+
+| | stale | bad Redis reads | update p99, ms |
+| --- | --- | --- | --- |
+| `bench/weather kill-10`, as known before, on other cores | | 4.8% | |
+| with witnesses alone, four kills | 0 | 0.7% | 39 |
+| `bench/weather controller`, as known before, on other cores | 1.4% | | |
+| with witnesses, [lookouts](lookouts.md) and an early form of [the quick fence](quick-fence.md), three kills | 0 | 0.9% | 55 |
+| `simulate weather 15 60 kills`, with witnesses alone | 0 | 0.03% | 37; at most 305 |
+| `controller`, the same | 0.1% | 0.5% | 26; at most 282 |
+
+Pauses gain nothing from witnesses alone, since the cluster waits out most of them. Seeds 0 to 999 passed.
+
 ## What it costs
 
+- A read costs a few more volatile loads for each batch, and no packet.
 - A node whose protocol thread stands still for over 150 ms holds such reads until the thread is back, where it used to answer them for up to 700 ms. They wait, and are not refused. Reads with a token are not concerned.
 - A node stops asking 10 s after its last such read, so an idle cluster sends nothing more. The next such read waits for one round trip.
 - A former owner may now give a plain read an unmarked row that lacks an update which was acknowledged a moment ago. P6 allows that for two intervals, as it does at any owner. `FormerOwnerTest` used to assert the opposite, as a side effect of the wait.

@@ -41,6 +41,9 @@ class LookoutsTest extends ProducerFixture {
         while (!((Request.ProgressReport) next.request()).stream().equals(streams.get(FENCED)))
             next = cluster.nextProgressReport();
         assertThat(next.node()).isNotEqualTo(FENCED);
+        assertThat(client.map().nodes())
+                .as("it did not just give up a silent connection")
+                .hasSize(2);
     }
 
     @Test
