@@ -270,6 +270,11 @@ abstract class Script {
         return setup(nodes, partitions, 2, true, 1 << 20, true, 30, EXACT, Patience.USUAL);
     }
 
+    /** Lineage piles up for 500 s before each checkpoint. */
+    static Setup withLateCheckpoints(long bulkBytesPerSecond) {
+        return setup(5, 3, 2, false, new Pace(bulkBytesPerSecond, 500, 1 << 20), true, EXACT, Patience.USUAL);
+    }
+
     static Setup withoutCheckpoints(int nodes, int partitions) {
         return setup(nodes, partitions, 2, true, 1 << 20, true, 3600, EXACT, Patience.USUAL);
     }

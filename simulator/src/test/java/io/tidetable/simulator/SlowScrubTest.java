@@ -11,19 +11,25 @@ import io.tidetable.simulator.world.Server;
 import java.io.IOException;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** At the lowest bulk rate that a seed draws, the scrub reads 2 KiB a second, while clients keep making the files larger. */
 class SlowScrubTest extends Script {
     private static final long BULK_BYTES_PER_SECOND = 1 << 15;
 
+    /** More than the scrub reads in the usual patience. */
+    private static final long FILLED_BYTES = 400 << 10;
+
     SlowScrubTest() {
-        super(Mode.FAULTS, setup(5, 3, 2, false, BULK_BYTES_PER_SECOND));
+        super(Mode.FAULTS, withLateCheckpoints(BULK_BYTES_PER_SECOND));
     }
 
     private void fill() {
         work();
-        world.timeline.runFor(40 * SECOND);
+        within(
+                300,
+                () -> world.servers.stream().anyMatch(server -> server.drive().bytes() > FILLED_BYTES));
     }
 
     @Test
@@ -34,6 +40,11 @@ class SlowScrubTest extends Script {
         trial.awaitScrub();
 
         assertThat(world.now() - began).as("more than the usual patience").isGreaterThan(125 * SECOND);
+        trial.clients.stop();
+        within(
+                600,
+                () -> IntStream.range(0, state.partitions())
+                        .allMatch(p -> state.checkpoints(p).newest() == state.head(p)));
         trial.settle(Set.of());
         trial.judge();
     }
