@@ -59,3 +59,23 @@ A third crash in a row fences a node as it returns. At first each further crash 
 A node behind a dead link used to be removed after 15 s, which aborted an epoch and mended nothing. Its history is now copied instead. It is restarted only after five minutes, or if a recovery may be waiting for that link.
 
 Under kills every 3 s, one simulated node came to own 4.9 times its share. Survivors move up in their replica sets, each kill moves a seventh of the partitions, and the balancer moved back a sixty-fourth in a round. A node with over 1.75 times the mean now sheds at the pace of a drain, which left 2.6 to 3.4 times. The simulated cluster has only 98 partitions, for which that pace is eight times quicker. For 4,096 it is twice as quick.
+
+## A starved node, and a kill: two misses
+
+One run, on a busy machine: seven nodes on eight cores, at 0.4x with 1.65 million rows. Update p99 was 13 ms before any fault.
+
+**One node was confined to a core that it shared with two busy loops.** It was fenced after 7.5 s, and reads were fresh again after 13 s. The target is 5 s. That is much less than a third of its time, since its workers run at a low priority, and its epochs took 1.3, 2.5 and over 4 s.
+The delay has two causes. An owner's tasks are timed only when their epoch commits. And only the first round is timed, so the first late epoch blamed nobody.
+
+| option | why it was not built |
+| --- | --- |
+| Time all rounds | A viral key's task is serial, so its owner's time grows faster than its records. |
+| Count one long epoch for each second that it took | One hiccup and the epoch of its backlog would fence a node for a minute. |
+| While an epoch is overdue, blame the node whose protocol thread is late | The owner of a large batch looks the same, and so would its successor. |
+| Let each heartbeat say for how long the node's round has run, and how much processor time its process got | This looks right: a loaded node uses more than its peers, and a starved one less. There was no time to prove it. |
+
+In the simulator, a node with a third of its time takes about twice as long as the others. It is named and gets less work, but that gains nothing there, because simulated tasks do not queue for cores. So `Speeds` is shown to act, and not to help.
+
+**Another node was then killed.** No read was stale, and update p99 was 268 ms in that second. It was 22 to 26 ms for the next four, 35 to 70 ms for four more, and 14 to 45 ms during the rest of the repair. The target is 20 ms after 2 s. It was 50 to 80 ms while partitions moved back to the fenced node, so the rounds of moves cost more than the repair does.
+
+**The stall of 8 s after a repair did not recur,** and no sync of a probe beside the nodes took over 100 ms. Its cause is still unknown.
