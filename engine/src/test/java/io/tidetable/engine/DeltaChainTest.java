@@ -83,7 +83,7 @@ class DeltaChainTest {
                 long base = bytes(wide.rows[0].checkpoint(0, wide.committed));
                 for (int round = 0; round < 20; round++) {
                     long since = wide.committed;
-                    changeEveryRow(wide, round * 50);
+                    changeEveryRow(wide, round * 50L);
                     assertThat(bytes(wide.rows[0].checkpoint(since, wide.committed)))
                             .isLessThan(base / 30);
                 }
