@@ -9,6 +9,7 @@ import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.kind.StreamKind;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.WindowField;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -218,6 +219,11 @@ public record Catalog(
     /** The same schemas, for a deploy of the same job. */
     public Catalog nextVersion() {
         return new Catalog(version + 1, tables, sources, duties, undatedWatches, declarations, times);
+    }
+
+    /** The fields of that table that a window of any job has written. */
+    public List<WindowField> windowFields(String table) {
+        return declarations.windowFields().getOrDefault(table, List.of());
     }
 
     public Feeds feeds() {

@@ -1,10 +1,10 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.names.SourceNames;
+import io.tidetable.wire.names.WindowField;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

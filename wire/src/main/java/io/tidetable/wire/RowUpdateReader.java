@@ -1,9 +1,9 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.codec.BigEndian;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.WindowField;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -158,7 +158,7 @@ public final class RowUpdateReader {
         if (Outputs.isLog(table.name())) throw new MalformedException("only the job can write to an output");
         if (!delete() && TableKind.holdsPanes(table.name()))
             throw new MalformedException("only its window can change a row of '" + table.name() + "'");
-        List<WindowField> windowed = WindowField.of(catalog, table.name());
+        List<WindowField> windowed = catalog.windowFields(table.name());
         List<Catalog.Field> fields = table.fields();
         BitSet named = edits > 1 ? new BitSet() : null;
         boolean changes = false;

@@ -12,9 +12,9 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.FieldChanges;
-import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.WindowField;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -119,7 +119,7 @@ final class DeclaredTiming {
                 int old = previous == null ? -1 : previous.tableIndex(table.name());
                 List<WindowField> merged = WindowChanges.merge(
                         table.name(),
-                        old < 0 ? List.of() : WindowField.of(catalog, table.name()),
+                        old < 0 ? List.of() : catalog.windowFields(table.name()),
                         previous == null || old < 0 ? List.of() : names(previous.tables().get(old).fields().stream()),
                         names(job.all(DeclaredTable.class).stream()
                                 .filter(each -> each.name.equals(table.name()))

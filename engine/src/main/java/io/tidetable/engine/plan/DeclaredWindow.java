@@ -12,8 +12,8 @@ import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.window.WindowFields;
 import io.tidetable.engine.window.WindowFolds;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.WindowField;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +100,7 @@ final class DeclaredWindow implements WindowFields.Site {
     void place(Catalog catalog) {
         List<String> names =
                 Planner.placed(table, catalog).stream().map(Catalog.Field::name).toList();
-        dropped = WindowField.of(catalog, table.name).stream()
+        dropped = catalog.windowFields(table.name).stream()
                 .filter(field -> field.window().equals(name) && !field.declared())
                 .mapToInt(field -> names.indexOf(field.name()))
                 .toArray();

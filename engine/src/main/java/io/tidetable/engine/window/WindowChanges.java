@@ -1,6 +1,6 @@
 package io.tidetable.engine.window;
 
-import io.tidetable.wire.catalog.WindowField;
+import io.tidetable.wire.names.WindowField;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

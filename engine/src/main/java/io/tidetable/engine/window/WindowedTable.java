@@ -3,8 +3,8 @@ package io.tidetable.engine.window;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.catalog.WindowField;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.WindowField;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -30,7 +30,7 @@ public record WindowedTable(List<Integer> paneTables, List<Integer> fields, bool
                                 && panes.table().equals(table.name()))
                         .boxed()
                         .toList(),
-                WindowField.of(catalog, table.name()).stream()
+                catalog.windowFields(table.name()).stream()
                         .filter(WindowField::declared)
                         .map(field -> names.indexOf(field.name()))
                         .toList(),

@@ -2,6 +2,7 @@ package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
+import io.tidetable.wire.names.WindowField;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -63,9 +64,18 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
     /** Also counts the windows of both jobs. */
     public DutyChange withWindows(Catalog before, Catalog after) {
         return new DutyChange(
-                Stream.concat(running.stream(), WindowField.duties(before)).toList(),
-                Stream.concat(next.stream(), WindowField.duties(after)).toList(),
+                Stream.concat(running.stream(), windows(before)).toList(),
+                Stream.concat(next.stream(), windows(after)).toList(),
                 named);
+    }
+
+    /** They are not among a catalog's duties, since clients get those, and older ones know no such kind. */
+    private static Stream<Duty> windows(Catalog catalog) {
+        return catalog.declarations().windowFields().entrySet().stream()
+                .flatMap(table -> table.getValue().stream()
+                        .filter(WindowField::declared)
+                        .map(field -> new Duty(Duty.Kind.WINDOW, table.getKey() + "." + field.window())))
+                .distinct();
     }
 
     /** Whether the new job has duties, and none of the running job's. */
