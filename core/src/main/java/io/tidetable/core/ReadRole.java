@@ -40,6 +40,7 @@ final class ReadRole implements Role {
         replicas = rows.replicas;
         reads = new Reads(context, lease, replicas);
         scans = new Scans(context, reads);
+        replicas.keepVersionsOf(scans::pinsAnyEpochOf);
         hotRowCache = new HotRowCache(context, reads);
     }
 

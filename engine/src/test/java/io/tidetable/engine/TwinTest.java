@@ -2,6 +2,7 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
@@ -26,6 +27,10 @@ class TwinTest {
     private final Map<Integer, List<Chunk>> chunks = new HashMap<>();
     private SplittableRandom random;
     private Rig rig;
+
+    /** Of partition 0. */
+    private Rows standby;
+
     private long expiryMillis;
     private long checkpointed;
     private int keys;
@@ -50,6 +55,7 @@ class TwinTest {
             rig.spills = spills;
             if (spills && random.nextBoolean()) rig.engine.coldRows().follow(_ -> random.nextInt(4) > 0);
             if (random.nextBoolean()) rig.memoryBytes = 1L << random.nextInt(8, 17);
+            standby = rig.engine.create(0);
             for (int step = 0; step < 50; step++) step();
         }
     }
@@ -59,7 +65,7 @@ class TwinTest {
         if (random.nextInt(4) > 0) feed(twin);
         else twin.expire(expiryMillis);
         if (random.nextInt(6) == 0) rig.abortAfter(random.nextInt(3));
-        else twins.put(rig.commit(), twin);
+        else commit(twin);
 
         if (random.nextInt(6) == 0) pins.add(rig.committed);
         pins.removeIf(pin -> random.nextInt(10) == 0);
@@ -68,8 +74,36 @@ class TwinTest {
         long oldest = Objects.requireNonNullElse(twins.lowerKey(rig.committed), rig.committed);
         twins.keySet().removeIf(epoch -> epoch < oldest && !pins.contains(epoch));
         rig.retain(oldest, checkpointed, pins.stream().mapToLong(pin -> pin).toArray());
+        standby.retain(oldest, new long[0], 0);
         if (rig.opened % 3 != 0) rig.tidy();
         twins.forEach(this::compare);
+    }
+
+    /** The standby follows in either way, and sometimes swaps roles with the owner. */
+    private void commit(NaiveTwin twin) {
+        int known = rig.lineage.size();
+        twins.put(rig.commit(), twin);
+        for (Rig.Lineage entry : rig.lineage.subList(known, rig.lineage.size())) {
+            if (entry.outcome().partition() != 0) continue;
+            var task = new Program.Task(standby, entry.updates());
+            long epoch = entry.epoch();
+            List<Long> digests = random.nextInt(3) == 0
+                    ? rig.program.follow(epoch, Rig.time(epoch), task, entry.inputs())
+                    : rig.program.followInPlace(epoch, Rig.time(epoch), task, entry.inputs());
+            assertThat(digests).isEqualTo(entry.outcome().digests());
+        }
+        if (random.nextInt(10) > 0) return;
+        Rows former = rig.rows[0];
+        rig.rows[0] = standby;
+        standby = former;
+        forgetEarlierEpochs();
+        checkpointed = 0;
+        chunks.clear();
+    }
+
+    private void forgetEarlierEpochs() {
+        twins.headMap(rig.committed).clear();
+        pins.headSet(rig.committed).clear();
     }
 
     private void feed(NaiveTwin twin) {
@@ -125,8 +159,7 @@ class TwinTest {
             rebuilt.restore(rig.catalog, chunk.epoch, chunk.bytes);
         rig.replay(rebuilt, checkpointed);
         rig.rows[partition] = rebuilt;
-        twins.headMap(rig.committed).clear();
-        pins.headSet(rig.committed).clear();
+        forgetEarlierEpochs();
     }
 
     private void compare(long epoch, NaiveTwin twin) {

@@ -23,6 +23,16 @@ import java.util.stream.Collectors;
  */
 record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, UncountedEpochs uncounted, Host host) {
 
+    /** What becomes of the versions of rows that an epoch replaces. */
+    enum OldVersions {
+        /** The rows may have readers of earlier epochs, or the epoch may yet be aborted. */
+        KEPT,
+        /** The rows may have had readers, but the epoch is committed, and no earlier one need be read any more. */
+        GIVEN_UP,
+        /** The rows are being loaded, and have never had a reader. */
+        UNREAD
+    }
+
     /**
      * One epoch that has run again. Its request ids are not in the idempotency table yet, since they could not be taken back.
      *
@@ -33,9 +43,8 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, 
     /**
      * @param last the last part of one epoch's lineage, which follows the replica's last
      * @param sections the input that all its parts have
-     * @param keepVersions whether the rows may have readers, or the epoch may yet be aborted
      */
-    Folded fold(Replica replica, HistoryChunk last, List<Block> sections, boolean keepVersions) {
+    Folded fold(Replica replica, HistoryChunk last, List<Block> sections, OldVersions versions) {
         long start = host.nanos();
         long epoch = last.id().to();
         long bytes = last.sections().getFirst().length;
@@ -46,9 +55,11 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, 
         var task =
                 new Program.Task(replica.rows, FlatEntries.of(lineage.updates()).bodies());
         Program program = Objects.requireNonNull(programs.get(lineage.jobVersion()));
-        List<Long> digests = keepVersions
-                ? program.follow(epoch, lineage.timeMillis(), task, inputs)
-                : program.replay(epoch, lineage.timeMillis(), task, inputs);
+        List<Long> digests = switch (versions) {
+            case KEPT -> program.follow(epoch, lineage.timeMillis(), task, inputs);
+            case GIVEN_UP -> program.followInPlace(epoch, lineage.timeMillis(), task, inputs);
+            case UNREAD -> program.replay(epoch, lineage.timeMillis(), task, inputs);
+        };
 
         String divergence = "";
         for (int table = 0; table < lineage.digests().size() && divergence.isEmpty(); table++) {

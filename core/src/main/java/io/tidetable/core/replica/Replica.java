@@ -54,8 +54,11 @@ public final class Replica {
     /** The epoch of the last checkpoint that it was loaded from, or 0. */
     long restoredAt;
 
-    /** The first epoch that can be read: the newest readable one when it first was level, unless it was loaded from a later one. */
-    long readableFrom;
+    /**
+     * The first epoch that can be read: the newest readable one when it first was level, unless it was loaded from a later one, or
+     * has folded one in place since. Any thread.
+     */
+    volatile long readableFrom;
 
     /** The last epoch that can be read while it is not serving. */
     private volatile long readableThrough = -1;

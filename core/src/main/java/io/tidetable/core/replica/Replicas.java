@@ -90,6 +90,11 @@ public final class Replicas {
         this.levelled = levelled;
     }
 
+    /** @param pinned is asked before each fold in place, since {@link #retain} learns of a pin only after the next commit */
+    public void keepVersionsOf(Predicate<Rows> pinned) {
+        standbyApplier.keepVersionsOf(pinned);
+    }
+
     /** Standbys fold that epoch only after {@link #prepared}. */
     public void preparing(long epoch) {
         standbyApplier.giveWayTo(epoch);

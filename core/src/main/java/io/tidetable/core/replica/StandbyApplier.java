@@ -1,6 +1,7 @@
 package io.tidetable.core.replica;
 
 import io.tidetable.core.history.Batches;
+import io.tidetable.core.config.Tuning;
 import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.lineage.Lineage;
 import io.tidetable.core.member.Context;
@@ -8,11 +9,13 @@ import io.tidetable.core.member.Programs;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.spill.Block;
+import io.tidetable.core.spi.engine.Rows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * at its head -> folding -> ahead -> at the next head, if the epoch commits and the digests matched
  *                           ahead -> undoing -> at its head, if the epoch is aborted
  * </pre>
+ *
+ * A node that is short of processor time waits for the commit instead, and folds in place. Its standbys then hold only their newest
+ * epoch, and cost a quarter less. See journal/standbys-in-place.md.
  */
 final class StandbyApplier {
 
@@ -38,7 +44,7 @@ final class StandbyApplier {
     }
 
     /** @param lineage what to fold; if there is none, the epoch that the replica is ahead by is taken back */
-    private record Step(Replica replica, List<Arrivals.Part> lineage, long bytes) {}
+    private record Step(Replica replica, List<Arrivals.Part> lineage, long bytes, Replay.OldVersions versions) {}
 
     /** @param halfDone whether the fold stopped for lack of memory */
     private record Taken(Replay.@Nullable Folded folded, boolean halfDone) {}
@@ -53,6 +59,7 @@ final class StandbyApplier {
     /** The epochs that the steps for standbys fold or take back. */
     private final Set<Long> plannedEpochs = new HashSet<>();
 
+    private Predicate<Rows> pinned = _ -> false;
     private long heldBytes;
     private long jobEpoch = Replica.NO_EPOCH;
     private int jobVersion;
@@ -67,6 +74,10 @@ final class StandbyApplier {
         this.state = context.state();
         this.programs = programs;
         this.stepped = stepped;
+    }
+
+    void keepVersionsOf(Predicate<Rows> pinned) {
+        this.pinned = pinned;
     }
 
     /** What does not fit is on the disk all the same, and a load finds it there. */
@@ -99,7 +110,7 @@ final class StandbyApplier {
             switch (fate(ahead.epoch())) {
                 case OPEN -> {}
                 case COMMITTED -> commit(replica, ahead);
-                case ABORTED -> plan(new Step(replica, List.of(), ahead.bytes()), owned);
+                case ABORTED -> plan(new Step(replica, List.of(), ahead.bytes(), Replay.OldVersions.KEPT), owned);
                 case FORGOTTEN -> replica.spoiled = true;
             }
         }
@@ -146,10 +157,24 @@ final class StandbyApplier {
 
     private void fold(Replica replica, List<Arrivals.Part> lineage, boolean owned) {
         long epoch = lineage.getFirst().id().to();
+        boolean saves = savesTime(replica);
+        if (saves && fate(epoch) == Fate.OPEN) return;
+        // Readers of the last whole epoch must not see a partial one.
+        boolean inPlace = saves && epoch <= state.wholeEpoch();
+        if (inPlace) replica.readableFrom = Math.max(replica.readableFrom, epoch);
         long bytes = replica.arrivals.drop(other -> other == epoch);
         heldBytes -= bytes;
         replica.unsettledEpoch = epoch;
-        plan(new Step(replica, lineage, bytes), owned);
+        plan(new Step(replica, lineage, bytes, inPlace ? Replay.OldVersions.GIVEN_UP : Replay.OldVersions.KEPT), owned);
+    }
+
+    /** Whether the replica does without old versions. Whoever has asked for more readable epochs wants them after a failover too. */
+    private boolean savesTime(Replica replica) {
+        return context.host().isShortOfTime()
+                && replica.readable
+                && replica.duty(context) == Duty.STANDBY
+                && context.tuning().readableEpochs() <= Tuning.DEFAULTS.readableEpochs()
+                && !pinned.test(replica.rows);
     }
 
     private void plan(Step step, boolean owned) {
@@ -215,7 +240,7 @@ final class StandbyApplier {
         for (Arrivals.Part part : step.lineage)
             for (byte[] section : Lineage.sectionsOf(part.chunk())) sections.add(guard.around(section));
         try {
-            return new Taken(replay.fold(step.replica, step.lineage.getLast().chunk(), sections, true), false);
+            return new Taken(replay.fold(step.replica, step.lineage.getLast().chunk(), sections, step.versions), false);
         } catch (MemoryGuard.FullException _) {
             return new Taken(null, true);
         }

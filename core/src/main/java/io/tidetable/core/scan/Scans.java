@@ -184,6 +184,11 @@ public final class Scans {
         return pins().anyMatch(pin -> pin.has(rows));
     }
 
+    /** Whether those rows must keep some pinned epoch. */
+    public boolean pinsAnyEpochOf(Rows rows) {
+        return !(scans.isEmpty() && beingRead.isEmpty()) && pins().anyMatch(pin -> pin.isKeptIn(rows));
+    }
+
     /** Standbys stop keeping the epochs that are pinned now. Those scans then fail if an owner is lost. */
     public void relieveStandbys() {
         pins().forEach(pin -> pin.onStandbys = false);

@@ -46,6 +46,10 @@ public interface Host {
     /** By how much {@code update-linger} is cut, because the node has processor time to spare. It is 1 while the node is short of time. */
     int lingerDivisor();
 
+    default boolean isShortOfTime() {
+        return lingerDivisor() == 1;
+    }
+
     /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
     default double memoryPressure() {
         return memoryPressureWith(0);

@@ -128,10 +128,20 @@ public final class CompiledProgram implements Program {
 
     @Override
     public List<Long> follow(long epoch, long timeMillis, Task task, RecordedRounds inputs) {
+        return follow(epoch, timeMillis, task, inputs, false);
+    }
+
+    @Override
+    public List<Long> followInPlace(long epoch, long timeMillis, Task task, RecordedRounds inputs) {
+        return follow(epoch, timeMillis, task, inputs, true);
+    }
+
+    private List<Long> follow(long epoch, long timeMillis, Task task, RecordedRounds inputs, boolean inPlace) {
         var state = new TaskState(
                 task, epoch, timeMillis, TaskState.Mode.FOLLOW, plan.tables().size());
         return inScratch(scratch -> {
             boolean open = state.partition.write(() -> {
+                state.overwrites = inPlace && state.partition.endEpochsBefore(epoch);
                 state.partition.dropTimers();
                 state.partition.prepareFor(
                         epoch, updatesMillis(inputs, timeMillis), plan::reportedAfter, this::unfired);

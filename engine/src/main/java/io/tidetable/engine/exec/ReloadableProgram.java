@@ -83,6 +83,11 @@ public final class ReloadableProgram implements Program {
     }
 
     @Override
+    public List<Long> followInPlace(long epoch, long timeMillis, Task task, RecordedRounds inputs) {
+        return with(program -> program.followInPlace(epoch, timeMillis, task, inputs));
+    }
+
+    @Override
     public void sweep(Rows rows, long timeMillis) {
         expiry.sweep(rows, timeMillis);
     }

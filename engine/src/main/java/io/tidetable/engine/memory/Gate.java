@@ -51,6 +51,10 @@ public final class Gate {
         return (now & COUNT * reader(now ^ PHASE)) == 0;
     }
 
+    public boolean hasNoReaders() {
+        return (state & (WRITER - 1)) == 0;
+    }
+
     public void close() {
         if ((STATE.getAndUpdate(this, now -> now | CLOSED) & ~PHASE) == 0) freeAll.run();
     }

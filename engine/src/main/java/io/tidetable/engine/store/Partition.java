@@ -234,6 +234,16 @@ public final class Partition implements Rows {
         overwrite(epoch, work);
     }
 
+    /**
+     * For the writer, before {@link #prepareFor}: ends the life of the epochs before that one, unless one is pinned. Returns whether
+     * their versions may be overwritten, which a reader that came in earlier does not allow.
+     */
+    public boolean endEpochsBefore(long epoch) {
+        if (wish.retention.pins().length > 0) return false;
+        narrow(new Retention(epoch, Retention.NO_PINS));
+        return gate.hasNoReaders();
+    }
+
     /** For the writer. Another job's queues may lack timers that were set as plain integers. */
     public void keepTimersOf(int version) {
         if (version == timersVersion) return;

@@ -28,7 +28,7 @@ public final class TaskState {
     public final long timeMillis;
     public final boolean replaying;
     /** Whether it writes over the rows' earlier versions, which nobody may then be reading. */
-    final boolean overwrites;
+    public boolean overwrites;
 
     final long[] digests;
     public final List<byte[]> inputs = new ArrayList<>();

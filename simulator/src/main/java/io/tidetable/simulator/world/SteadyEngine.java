@@ -168,6 +168,11 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public List<Long> followInPlace(long epoch, long timeMillis, Task task, RecordedRounds inputs) {
+            return real.followInPlace(epoch, timeMillis, task, inputs);
+        }
+
+        @Override
         public void sweep(Rows rows, long timeMillis) {
             real.sweep(rows, timeMillis);
         }

@@ -105,6 +105,12 @@ public interface Program {
     }
 
     /**
+     * As {@link #follow}, for a committed epoch, but saves the quarter of that work which goes into old versions. No earlier epoch can
+     * be read from its start on, unless one is pinned, and the epoch itself must not be read before this returns.
+     */
+    List<Long> followInPlace(long epoch, long timeMillis, Task task, RecordedRounds inputs);
+
+    /**
      * Ends a load: frees the rows that are deleted, and those that had expired at that batch time and need no report. This job
      * ran the epoch of that time, and no earlier one will be read or replayed. The rows have not yet had a reader or
      * {@linkplain #follow followed} an epoch, and their next checkpoint is a base.
