@@ -28,6 +28,12 @@ class StandbyPinsTest extends StandbyTest.Case {
     }
 
     @Test
+    void aScanOutlivesItsOwnerThoughTheStandbyWouldFoldInPlace() {
+        standby().handicaps.shortOfTime = true;
+        aScanOutlivesItsOwnerWhileEpochsAreQuick();
+    }
+
+    @Test
     void aStandbyLetsGoOfTheEpochOnceCommitsAreLate() {
         assertThat(scanAfterFailover(state.intervalNanos() / 2))
                 .isInstanceOfSatisfying(

@@ -1,15 +1,15 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.history.Batches;
 import io.tidetable.core.config.Tuning;
+import io.tidetable.core.history.Batches;
 import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.lineage.Lineage;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.spill.Block;
-import io.tidetable.core.spi.engine.Rows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

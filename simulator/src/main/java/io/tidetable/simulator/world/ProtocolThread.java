@@ -107,7 +107,7 @@ final class ProtocolThread implements Host {
     /** Machines that pay for their packets are short of time. Otherwise the nodes of a cluster differ. */
     @Override
     public int lingerDivisor() {
-        return world.network.chargesForPackets() ? 1 : 1 << (server.index % 3);
+        return world.network.chargesForPackets() || server.handicaps.shortOfTime ? 1 : 1 << (server.index % 3);
     }
 
     @Override

@@ -85,6 +85,9 @@ public final class Server {
         /** Added to each task of a standby, which runs on time that no other work wants. */
         public long standbyDelayNanos;
 
+        /** Without this, one machine in three is short of processor time. */
+        public boolean shortOfTime;
+
         public long wallStepMillis;
         public double memoryPressure;
         public boolean heapExhausted;
