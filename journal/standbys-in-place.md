@@ -37,6 +37,7 @@ Folding ahead of the commit stays in any case, since a transfer's target, a new 
 - A standby folds in place only an epoch that is committed and whole, so nothing is ever taken back.
 - The protocol thread first moves the replica's `readableFrom` to that epoch. A read of an earlier epoch is refused as gone, as on an owner that has just loaded its rows, and clients go on at the newer one.
 - The worker ends the earlier epochs, and then looks at the partition's gate. If a reader is still inside, this one epoch keeps versions. Nobody waits.
+- A partition whose lineage is over one task's worth is folded at once, with versions. It is a hot key's, which is long and has few versions, or so large that the standby may have to give up for lack of memory.
 - A standby keeps versions while a scan pins it, and always if `readable-epochs` has been raised.
 
 ## What went wrong

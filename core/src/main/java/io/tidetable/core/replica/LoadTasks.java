@@ -149,7 +149,8 @@ final class LoadTasks {
     private Replay.Folded fold(HistoryChunk last) {
         boolean keepVersions = continues || last.id().to() > replay.wholeEpoch();
         if (keepVersions) freeExpired();
-        Replay.Folded folded = replay.fold(replica, last, sections.all(), keepVersions ? Replay.OldVersions.KEPT : Replay.OldVersions.UNREAD);
+        Replay.Folded folded = replay.fold(
+                replica, last, sections.all(), keepVersions ? Replay.OldVersions.KEPT : Replay.OldVersions.UNREAD);
         sections.clear();
         replica.idempotency.add(folded.requestIds());
         return folded;

@@ -157,7 +157,9 @@ final class StandbyApplier {
 
     private void fold(Replica replica, List<Arrivals.Part> lineage, boolean owned) {
         long epoch = lineage.getFirst().id().to();
-        boolean saves = savesTime(replica);
+        // A large fold starts at once. It is a hot key's, which has few versions, or it may have to give up for lack of
+        // memory.
+        boolean saves = lineage.stream().mapToLong(Arrivals.Part::bytes).sum() <= taskBytes() && savesTime(replica);
         if (saves && fate(epoch) == Fate.OPEN) return;
         // Readers of the last whole epoch must not see a partial one.
         boolean inPlace = saves && epoch <= state.wholeEpoch();
@@ -213,13 +215,17 @@ final class StandbyApplier {
         if (steps.isEmpty()) return;
         var replay = new Replay(
                 state.job().catalog(), programs.all(), state.wholeEpoch(), state.uncounted(), context.host());
-        for (List<Step> batch : Batches.of(steps, Step::bytes, context.tuning().chunkBytes() / TASK_DIVISOR))
+        for (List<Step> batch : Batches.of(steps, Step::bytes, taskBytes()))
             context.workers()
                     .run(
                             urgency,
                             () -> take(batch, replay, urgency == Workers.Urgency.BARRIER),
                             results -> ended(batch, results));
         steps.clear();
+    }
+
+    private int taskBytes() {
+        return context.tuning().chunkBytes() / TASK_DIVISOR;
     }
 
     /** On a worker. */
