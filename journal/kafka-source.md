@@ -20,7 +20,7 @@ that the parsing of JSON is not speculated: a slow node's partitions move only o
 - **`latest` must be committed.** Otherwise a restart before the first record skips to a later "latest". Each partition's
   start is committed as a batch of no events, then a marker stream. After the marker, offset 0 means "added later", and a
   partition that starts above it has lost records.
-- **A consumer's lag lies when the broker is dead.** It stays at 0. So it is believed only for 750 ms after the broker last
+- **A consumer's lag lies when the broker is dead.** It stays at 0. So it [counts only as of the leader's last answer](bugs/kafka-dead-broker-reads-as-fresh.md), and only for 750 ms after the broker last
   answered a query for end offsets. Those answers also date a backlog on the node's own clock, with no use of record timestamps.
 - **Bad JSON has no packed form.** It travels as a `Rejected` event, which takes its offset like any other, and so becomes a
   dead letter exactly once.

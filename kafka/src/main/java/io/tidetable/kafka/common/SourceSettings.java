@@ -328,15 +328,6 @@ public record SourceSettings(
         return config;
     }
 
-    /** For how long a broker may hold records back to fill a fetch. */
-    public Duration gathering() {
-        var config = new ConsumerConfig(consumerConfig(GATHERED_BYTES));
-        return Duration.ofMillis(
-                config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG) > 1
-                        ? config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG)
-                        : 0);
-    }
-
     public IsolationLevel isolation() {
         boolean uncommitted = "read_uncommitted".equals(provided(ConsumerConfig.ISOLATION_LEVEL_CONFIG));
         return uncommitted ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED;

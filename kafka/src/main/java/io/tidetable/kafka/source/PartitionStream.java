@@ -9,6 +9,7 @@ import io.tidetable.kafka.record.OversizedRecord;
 import io.tidetable.kafka.record.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -293,9 +294,10 @@ final class PartitionStream {
     }
 
     /** @param age of the consumer's knowledge of the end */
-    void onCaughtUp(Duration age) {
+    /** @param answeredNanos when the leader last answered the consumer, if that is known */
+    void onCaughtUp(OptionalLong answeredNanos) {
         problem = null;
-        progress.onCaughtUp(System.nanoTime() - age.toNanos());
+        answeredNanos.ifPresent(progress::onCaughtUp);
     }
 
     void rewindAfter(Duration pause) {

@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
  * {@link Position}). Any thread.
  */
 final class Progress {
-    /** A consumer does not notice a lost broker, so its word counts only this long after the broker last answered. */
+    /** A leader that is cut off still answers a consumer, so that word counts only this long after the brokers last confirmed the end. */
     static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
     /** With more than this waiting, the closed timestamp only moves in coarser steps. */
@@ -191,7 +191,7 @@ final class Progress {
         return ends.isEmpty() ? 0 : now - Math.max(unreadSinceNanos, movedNanos);
     }
 
-    /** The consumer has handed over all that it knows of. */
+    /** The consumer has handed over all that the leader had at that moment. */
     synchronized void onCaughtUp(long now) {
         if (now - answeredNanos < SILENCE_NANOS && ends.isEmpty())
             closedTimestampNanos = Math.max(closedTimestampNanos, now);

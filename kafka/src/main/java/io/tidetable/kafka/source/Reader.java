@@ -13,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import io.tidetable.kafka.survey.FetchAnswers;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -50,7 +52,6 @@ final class Reader implements Runnable {
     private final Runnable endReading;
     private final Topic topic;
     private final int fetchBytes;
-    private final Duration gathering;
     private long polledNanos = System.nanoTime();
     private long pollingSinceNanos = polledNanos;
     private @Nullable Brokers admin;
@@ -67,7 +68,6 @@ final class Reader implements Runnable {
             int fetchBytes,
             Runnable endReading) {
         this.fetchBytes = fetchBytes;
-        gathering = settings.gathering();
         this.settings = settings;
         this.brokers = brokers;
         this.topic = topic;
@@ -113,9 +113,8 @@ final class Reader implements Runnable {
             consumer.assign(streams.keySet());
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.
             for (TopicPartition partition : streams.keySet()) consumer.seek(partition, 0);
-            while (!stopped) {
-                readOnce(consumer, watch);
-            }
+            var answers = new FetchAnswers(consumer);
+            while (!stopped) readOnce(consumer, watch, answers);
         } finally {
             events.clear();
             streams.values().forEach(stream -> stream.rewindAfter(Duration.ZERO));
@@ -126,7 +125,7 @@ final class Reader implements Runnable {
         }
     }
 
-    private void readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch)
+    private void readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch, FetchAnswers answers)
             throws InterruptedException {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
@@ -138,6 +137,7 @@ final class Reader implements Runnable {
                 ready.add(stream);
             } else consumer.pause(List.of(stream.partition));
         }
+        long beganNanos = System.nanoTime();
         Set<TopicPartition> fetched;
         try {
             for (PartitionStream stream : ready) stopIfReplaced(consumer, watch, stream);
@@ -148,13 +148,14 @@ final class Reader implements Runnable {
                     .forEach((partition, offset) -> onMissing(consumer, stream(partition), offset, e));
             return;
         }
+        answers.onPolled(beganNanos);
         for (PartitionStream stream : streams.values()) stopIfUnverified(stream);
         ready.removeIf(stream -> stream.check.state() != LogCheck.State.SAME);
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {
             // The lag is negative after a start behind a transaction that is still open.
             boolean caughtUp = consumer.currentLag(stream.partition).orElse(1) <= 0;
-            if (caughtUp) stream.onCaughtUp(fetched.contains(stream.partition) ? Duration.ZERO : gathering);
+            if (caughtUp) stream.onCaughtUp(watch.leaderOf(stream.partition).map(answers::lastOf).orElse(OptionalLong.empty()));
             if (caughtUp || !fetched.isEmpty()) problem = null;
             allCaughtUp &= caughtUp;
         }

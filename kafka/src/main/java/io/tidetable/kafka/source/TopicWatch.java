@@ -3,6 +3,9 @@ package io.tidetable.kafka.source;
 import io.tidetable.kafka.common.Topic;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -38,6 +41,11 @@ final class TopicWatch extends PollBudget implements ClusterResourceListener {
         var consumer = BoundedConsumer.of(config, this);
         metadata = BoundedConsumer.metadataOf(consumer);
         return consumer;
+    }
+
+    /** The id of the broker that the consumer takes for the partition's leader. */
+    Optional<Integer> leaderOf(TopicPartition partition) {
+        return Optional.ofNullable(metadata).flatMap(known -> known.currentLeader(partition).leader).map(Node::id);
     }
 
     @Override

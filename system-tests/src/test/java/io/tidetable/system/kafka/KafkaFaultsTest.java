@@ -43,8 +43,11 @@ class KafkaFaultsTest extends KafkaFixture {
                 LocalNode.kill(List.of(cluster.node(controller), other));
                 cluster.revive();
                 awaitMore(rounds);
+                awaitStale(false);
                 broker.kill();
-                awaitStale(true);
+                // It may have died with a record that no node had fetched.
+                Thread.sleep(2L * client.map().intervalMillis() + 50);
+                assertThat(client.session().get("videos", "v").stale()).isTrue();
                 awaitProblem("cannot follow topic");
                 broker.start();
                 awaitMore(rounds);
