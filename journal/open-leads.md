@@ -33,4 +33,3 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Seconds after a cut had healed, `status` was healthy while `job deploy --name` was refused, since two nodes were still fenced.
 - `cluster start` took 41 to 47 s after an upgrade from 0.7.0. No control was run.
 - On overloaded cores, three Kafka sources believed a wrong date. It did not repeat alone, and the sender may have stalled.
-- On overloaded cores, `faults/upgrade --rolling` killed the broker just after a transaction that no node had fetched. Two reads, 1.09 and 1.29 s later, lacked it and were not marked stale. That was one of 14 such kills, with all nodes on one build. We suspect that `Reader` counts a partition as caught up by the consumer's cached lag until it notices the silence. No control was run.

@@ -5,7 +5,6 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.DroppedFields;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

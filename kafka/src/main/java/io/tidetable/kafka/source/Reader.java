@@ -5,6 +5,7 @@ import io.tidetable.kafka.common.Leniency;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.record.RecordDecoder;
+import io.tidetable.kafka.survey.FetchAnswers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.tidetable.kafka.survey.FetchAnswers;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -155,7 +155,9 @@ final class Reader implements Runnable {
         for (PartitionStream stream : ready) {
             // The lag is negative after a start behind a transaction that is still open.
             boolean caughtUp = consumer.currentLag(stream.partition).orElse(1) <= 0;
-            if (caughtUp) stream.onCaughtUp(watch.leaderOf(stream.partition).map(answers::lastOf).orElse(OptionalLong.empty()));
+            if (caughtUp)
+                stream.onCaughtUp(
+                        watch.leaderOf(stream.partition).map(answers::lastOf).orElse(OptionalLong.empty()));
             if (caughtUp || !fetched.isEmpty()) problem = null;
             allCaughtUp &= caughtUp;
         }

@@ -4,13 +4,13 @@ import io.tidetable.kafka.common.Topic;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,9 @@ final class TopicWatch extends PollBudget implements ClusterResourceListener {
 
     /** The id of the broker that the consumer takes for the partition's leader. */
     Optional<Integer> leaderOf(TopicPartition partition) {
-        return Optional.ofNullable(metadata).flatMap(known -> known.currentLeader(partition).leader).map(Node::id);
+        return Optional.ofNullable(metadata)
+                .flatMap(known -> known.currentLeader(partition).leader)
+                .map(Node::id);
     }
 
     @Override

@@ -48,11 +48,13 @@ public final class FetchAnswers {
 
     /** A moment that is no later than the broker's last answer. Empty if it has given none since the first call. */
     public OptionalLong lastOf(int broker) {
-        Broker known = brokers.computeIfAbsent(broker, id -> consumer.metrics().entrySet().stream()
-                .filter(metric -> countsAnswersOf(metric.getKey(), id))
-                .map(metric -> new Broker(metric.getValue()))
-                .findFirst()
-                .orElse(null));
+        Broker known = brokers.computeIfAbsent(
+                broker,
+                id -> consumer.metrics().entrySet().stream()
+                        .filter(metric -> countsAnswersOf(metric.getKey(), id))
+                        .map(metric -> new Broker(metric.getValue()))
+                        .findFirst()
+                        .orElse(null));
         return known == null ? OptionalLong.empty() : known.nanos;
     }
 
