@@ -134,7 +134,10 @@ public final class StatusReporter {
                         .max()
                         .orElse(0),
                 jobs(state, true, partitions.recovering() > 0 || !fresh),
-                healthy && level && heartbeats.values().stream().noneMatch(beat -> beat.vitals().room().buildsStandbys()),
+                healthy
+                        && level
+                        && heartbeats.values().stream()
+                                .noneMatch(beat -> beat.vitals().room().buildsStandbys()),
                 Finalizing.status(state, controlLog.voters()));
     }
 
@@ -215,8 +218,9 @@ public final class StatusReporter {
             int inherited = held[1] + held[2];
             boolean holdsCopies = owned + inherited > 0
                     || (state.nodes().stopping(name) ? state.holdsUpStop(member.peer()) : state.needsCopyOn(name));
+            // A node that restarts may stop while its disk is still needed. A drained one may be wiped.
             String condition = member.draining()
-                    ? (holdsCopies || voters.contains(name) ? "draining" : "drained")
+                    ? (holdsCopies || state.needsCopyOn(name) || voters.contains(name) ? "draining" : "drained")
                     : state.nodes().fenced().contains(name) ? "slow" : "up";
             nodes.add(new Status.NodeStatus(
                     name,
