@@ -94,6 +94,24 @@ class PlannedRestartTest extends Script {
                 .isEqualTo(before);
     }
 
+    @Test
+    void aNodeThatMayStopIsNotCalledDrainedWhileItsDiskCounts() {
+        stopping = world.servers.stream()
+                .filter(server ->
+                        status().nodes().stream().anyMatch(node -> node.id().equals(server.name) && !node.voter()))
+                .findFirst()
+                .orElseThrow();
+        answer(stopping, new AdminRequest.HandOver(0, stopping.name));
+        var peer = state.member(stopping.name).peer();
+        within(5, () -> !state.holdsUpStop(peer));
+
+        assertThat(state.needsCopyOn(stopping.name)).isTrue();
+        assertThat(status().nodes())
+                .filteredOn(node -> node.id().equals(stopping.name))
+                .singleElement()
+                .matches(node -> !node.holdsCopies() && node.state().equals("draining"));
+    }
+
     private void stop() {
         answer(stopping, new AdminRequest.HandOver(0, stopping.name));
         var peer = state.member(stopping.name).peer();

@@ -293,7 +293,6 @@ final class PartitionStream {
         rewindAfter(retry);
     }
 
-    /** @param age of the consumer's knowledge of the end */
     /** @param answeredNanos when the leader last answered the consumer, if that is known */
     void onCaughtUp(OptionalLong answeredNanos) {
         problem = null;
