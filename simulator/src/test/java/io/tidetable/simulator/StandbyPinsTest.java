@@ -21,6 +21,10 @@ class StandbyPinsTest extends StandbyTest.Case {
 
     @Test
     void aScanOutlivesItsOwnerWhileEpochsAreQuick() {
+        requireRowsAfterFailover();
+    }
+
+    private void requireRowsAfterFailover() {
         assertThat(scanAfterFailover(0))
                 .isInstanceOfSatisfying(
                         Reply.Parts.class,
@@ -30,7 +34,7 @@ class StandbyPinsTest extends StandbyTest.Case {
     @Test
     void aScanOutlivesItsOwnerThoughTheStandbyWouldFoldInPlace() {
         standby().handicaps.shortOfTime = true;
-        aScanOutlivesItsOwnerWhileEpochsAreQuick();
+        requireRowsAfterFailover();
     }
 
     @Test
