@@ -49,7 +49,9 @@ public interface Session {
      * Watches up to {@link Watch#MAX_ROWS} rows of one job. Its reads are this session's, so to resume in another process, watch
      * through a session with this one's {@link #token}. Do not add to the set afterwards.
      */
-    Watch watch(ReadSet reads);
+    default Watch watch(ReadSet reads) {
+        throw new UnsupportedOperationException("this implementation of Session has no watches");
+    }
 
     /** Completes once the update is on three disks or, if it has conditions, has been applied. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
     CompletableFuture<Saved> updateAsync(Update update);

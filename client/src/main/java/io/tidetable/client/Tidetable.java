@@ -86,7 +86,9 @@ public interface Tidetable extends Operator {
     CompletableFuture<Void> whenEverywhere(long epoch);
 
     /** As {@link #whenEverywhere}, for the reads of {@link Session#forPool} alone. One silent node does not hold it up. */
-    CompletableFuture<Void> whenRevealed(long epoch);
+    default CompletableFuture<Void> whenRevealed(long epoch) {
+        return whenEverywhere(epoch);
+    }
 
     /** The newest map that this client has seen, with the catalog. */
     Reply.ClusterMap map();
