@@ -57,7 +57,8 @@ class Feeder(Client):
         super().__init__(run, "feeder")
         self.broker, self.topic, self.books = broker, topic, books
         self.live = collections.Counter()
-        self._written = self._committed = self._found = self._first_offset = self._noticed = 0
+        self._found_lines = set()
+        self._written = self._first_offset = self._noticed = 0
         self._writing = threading.Lock()
         self._start()
 
@@ -69,15 +70,21 @@ class Feeder(Client):
         time.sleep(0.2)
 
     def finish(self):
-        while self._found < self._committed:
+        with self._writing:
+            self._end_books()
+
+    def _end_books(self):
+        """A killed broker can give a transaction the wrong outcome, so counts cannot tell when the consumer has found all."""
+        self._write([(partition, "none") for partition in range(len(self.books))], aborted=False)
+        last_lines = range(self._written - len(self.books), self._written)
+        while not self._found_lines.issuperset(last_lines):
             time.sleep(0.1)
 
     @contextlib.contextmanager
     def held(self):
         """Ends each book with a sound entry, so that `live` tells when a reader has passed its dead ones too."""
         with self._writing:
-            self._write([(partition, "none") for partition in range(len(self.books))], aborted=False)
-            self.finish()
+            self._end_books()
             yield
 
     def make_topic_again(self):
@@ -107,7 +114,6 @@ class Feeder(Client):
             print(partition, value[:-1] if entry.trap == "malformed" else value, file=self._process.stdin)
         print("abort" if aborted else "commit", file=self._process.stdin)
         self._await_ready()
-        self._committed += 0 if aborted else len(partitions_and_traps)
 
     def _await_ready(self):
         if not self._ready.get():
@@ -124,5 +130,5 @@ class Feeder(Client):
             self.run.record.add("page", book=book, entries=[entry])
             self.run.record.add("post", book=book, end=entry.offset + 1, status=OK, t1=max(time.monotonic(), self._noticed))
             self.live[book] += not entry.is_dead
-            self._found += 1
+            self._found_lines.add(entry.line)
         ready.put(False)

@@ -285,7 +285,9 @@ class KafkaSourceTest extends KafkaFixture {
 
         deploy("envelope", "payload", "field.viewer", "key", "field.type", "header:kind", "field.ts", "timestamp");
         Run kept = Run.on(cluster, "dead-letters", "resend");
-        assertThat(kept.json().get("kept").asInt()).isEqualTo(3);
+        // The count includes the letters of the other tests' topics.
+        assertThat(kept.json().get("kept").asInt()).isGreaterThanOrEqualTo(3);
+        assertThat(deadLetters()).hasSize(3);
         assertThat(kept.err()).contains("--stage '(decode)' --out-of-order");
         Run.on(cluster, "dead-letters", "resend", "--out-of-order").json();
         awaitEvents(0, LongStream.rangeClosed(1, 3));
