@@ -1,7 +1,5 @@
 package io.tidetable.consensus;
 
-import java.util.concurrent.FutureTask;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,7 @@ import io.tidetable.wire.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,9 +72,11 @@ final class ControlPortTest {
                 return null;
             });
             Thread.startVirtualThread(hangUp);
-            String address = "127.0.0.1:" + (port.getLocalPort() - Sockets.controlPort("h:0").getPort());
+            String address = "127.0.0.1:"
+                    + (port.getLocalPort() - Sockets.controlPort("h:0").getPort());
 
-            assertThat(Sockets.mutualTls(context(authority, authority)).tryTrust(address)).contains(Sockets.Distrust.OF_THIS_NODE);
+            assertThat(Sockets.mutualTls(context(authority, authority)).tryTrust(address))
+                    .contains(Sockets.Distrust.OF_THIS_NODE);
             hangUp.get();
         }
     }

@@ -1,10 +1,10 @@
 package io.tidetable.consensus.net;
 
-import java.net.SocketTimeoutException;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.channels.SocketChannel;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -63,7 +63,8 @@ public final class Sockets {
             if (!reached) return Optional.empty();
             if (e instanceof SocketTimeoutException) return Optional.of(Distrust.NO_ANSWER);
             // A node that refuses a certificate may hang up before the caller has written the rest of its handshake.
-            return Optional.of(e.getCause() instanceof CertificateException ? Distrust.OF_THE_PEER : Distrust.OF_THIS_NODE);
+            return Optional.of(
+                    e.getCause() instanceof CertificateException ? Distrust.OF_THE_PEER : Distrust.OF_THIS_NODE);
         }
     }
 
