@@ -55,3 +55,55 @@ Each node had other options, under one load. Figures are milliseconds of process
 | no tiered compilation | 380 | 275 | 61 | |
 
 The guess that rarely run code was slow for want of compiling, or for misses of the address cache, was wrong: nothing but the heap's limit changed anything.
+
+## The batch path at 2x
+
+These figures are from a virtual Intel Emerald Rapids, on `a7419581`. Five nodes on eight cores took 4 million events a second in four epochs, with few reads and half the updates. One profile of 6 s gave the shares.
+
+| step | cores | ns an event |
+| --- | --- | --- |
+| routing | 0.21 | 53 |
+| owners: gather and decode, and merge partial results | 0.29 | 72 |
+| owners: fetch rows | 0.22 | 56 |
+| owners: folds and their loop, with old versions | 0.53 | 133 |
+| owners: emit, combine and seal | 0.46 | 115 |
+| owners: pack lineage | 0.10 | 26 |
+| owners: updates, and each partition's upkeep | 0.19 | 47 |
+| standbys: decode 0.11, fetch 0.24, folds 0.58, updates and upkeep 0.15 | 1.08 | 270 |
+| **workers, with their other tasks** | **3.16** | **790** |
+| links 0.31, lineage and checkpoint files 0.16 | 0.47 | 117 |
+
+### Bounds
+
+Each idea was first given an unfair trial, which shows the most that it could gain. Most ran in [paired engines](../experiments/paired-engines), where two copies of one build differ by 3%.
+
+| idea | the trial | the engine's time, at best | so |
+| --- | --- | --- | --- |
+| A group of partitions runs as one unit | an eighth of the partitions | 0.93 and 0.97, in two runs | Not built. The estimate had been 0.5 cores, and this is 0.1 to 0.2. The protocol thread's share, about 0.2 more, was not in the trial. |
+| Standbys keep no old versions | [six ways in one cluster](standbys-in-place.md) | 0.78 of a standby | Built |
+| Only changed words are saved | the same | 0.94 of a standby, and 0.96 to 0.99 of an owner's folds | Not built |
+| The job's functions and handles are constants | [a patch for one job](../experiments/constant-handles) | 0.97, and 0.94 with no checks at all | Not built. It needs an experimental option. |
+| The processor fetches a row's other lines by itself | three of its five lines are loaded | 1.27 | A line that is not fetched ahead costs 100 ns. |
+| The JVM copies old versions | `Memory.copy` | 1.01 | |
+| Blocks and lineage stay in pooled buffers | the profile's time in zeroing and copying arrays | about 0.25 cores, and some copy would remain | Not built. Halving the blocks was simpler, and also spares the network. |
+
+The fold's machine code is about a thousand instructions for an owner's event, and its time is spread evenly over them.
+
+### What was built
+
+| change | own gain |
+| --- | --- |
+| [Standbys fold in place](standbys-in-place.md) | 22% of a standby, or about 0.25 cores |
+| [Models for routed records](models-for-routed-records.md) | By arithmetic 16 bytes an event between five servers, and 35 of heap. The engine's own time is the same. |
+| The engine's steps for each record are inlined by force | The compiler's new limits had cost 4 to 6%. This gave 0.945 and 0.947 in two runs, and the compiler works 1 to 2 s longer. Those runs also had `MaxInlineLevel=8`, which has since gone. Only the helpers of `Memory`, `Varints` and the field loops gave 0.97 and 0.99. |
+| A batch no longer looks for former names where there are none | 0.02 cores of the protocol thread, by the profiles |
+
+The three changes of the engine together, against `a7419581` under the same limits of the compiler, in one run each:
+
+| load | owner and standby | bytes of the shuffles |
+| --- | --- | --- |
+| `standard` | 0.94 | 41 to 21 |
+| `viral` | 0.92 | 40 to 19 |
+| `bot` | 0.95 | 41 to 21 |
+| Tidewater with an output of every event | 0.95 | 100 to 80 |
+| UUIDs and URLs as keys | 0.98 | 135 to 107 |
