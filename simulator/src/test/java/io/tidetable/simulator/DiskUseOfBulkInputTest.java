@@ -21,38 +21,23 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Bulk input adds rows far faster than checkpoints can write them. */
-class DiskUseOfBulkInputTest extends Script {
+class DiskUseOfBulkInputTest extends BulkInputScript {
     private static final int NODES = 5;
     private static final int LINEAGE_BYTES = 16 << 10;
-    private static final int BATCH_EVENTS = 500;
 
     /** Three times the limit, and the batches that pass while the slow checkpoints are written. All batches make 4 MB. */
     private static final int MAX_LINEAGE_BYTES = NODES * 10 * LINEAGE_BYTES;
 
-    private long offset;
-
     DiskUseOfBulkInputTest() {
-        super(Mode.FAULTS, withLittleLineage(NODES, LINEAGE_BYTES, 4 << 10));
+        super(withLittleLineage(NODES, LINEAGE_BYTES, 4 << 10));
     }
 
     @Test
     void lineageStaysBoundedAndReadsStayFresh() {
         serve();
-        Map<ChunkId, Integer> lineage = new HashMap<>();
-        world.watch(new Watcher() {
-            @Override
-            public void sent(Server from, Server to, Message message) {
-                if (!(message instanceof ToReplicator.Store store)) return;
-                for (ChunkBatch batch : store.batches())
-                    for (int i = 0; i < batch.size() && batch.kind() == ChunkId.Kind.LINEAGE; i++)
-                        lineage.put(batch.id(i), batch.bytes(i));
-            }
-        });
-
         for (int batch = 0; batch < 100; batch++) {
             commitNewRows();
-            lineage.keySet().removeIf(id -> state.checkpoints(id.partition()).cover(id));
-            assertThat(lineage.values().stream().mapToInt(bytes -> bytes).sum()).isLessThan(MAX_LINEAGE_BYTES);
+            assertThat(liveLineageBytes()).isLessThan(MAX_LINEAGE_BYTES);
             var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
             assertThat(((Reply.Row) answer(owner(partition(ACCOUNT)), read)).stale())
                     .isFalse();
@@ -71,30 +56,5 @@ class DiskUseOfBulkInputTest extends Script {
         }
 
         assertThat(bases).hasSize(1).doesNotContain(0L);
-    }
-
-    private void commitNewRows() {
-        long from = offset;
-        var events = new ByteArrayOutputStream();
-        for (; offset < from + BATCH_EVENTS; offset++) {
-            String key = Long.toHexString(offset * 0x9e3779b97f4a7c15L);
-            events.writeBytes(
-                    Ledger.event(key, new Ledger.Key(Ledger.ACCOUNTS, key), new Ledger.Key(Ledger.TARGETS, key), 2));
-        }
-        List<Reply> answers = produce(
-                follower(),
-                new Request.Produce(
-                        0,
-                        0,
-                        move(0).source(),
-                        "s",
-                        from,
-                        offset,
-                        BATCH_EVENTS,
-                        events.toByteArray(),
-                        Request.Produce.BULK));
-        assertThat(world.timeline.runUntil(() -> !answers.isEmpty(), 15 * SECOND))
-                .isTrue();
-        assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
     }
 }

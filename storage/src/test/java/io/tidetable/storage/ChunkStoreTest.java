@@ -162,6 +162,30 @@ class ChunkStoreTest {
     }
 
     @Test
+    void aLargeStoreOfCheckpointsHoldsLittleMoreThanItsLiveChunks() throws IOException {
+        var rig = new Rig(1, 8, new Sizes(1000, 8000, 1000));
+        for (int partition = 0; partition < 1000; partition++) {
+            var id = new ChunkId(partition, 1, ChunkId.Kind.CHECKPOINT, 0, 1, 0, true);
+            rig.put(List.of(new HistoryChunk(id, List.of(new byte[1000]))), () -> {});
+            rig.settle();
+        }
+        long allBytes = rig.disk.usedBytes();
+
+        for (int partition = 0; partition < 1000; partition += 3)
+            rig.storage.chunks().drop(partition, _ -> true);
+        rig.settle();
+        // New chunks go to the files that compaction has emptied.
+        for (int partition = 0; partition < 1000; partition += 3) {
+            var id = new ChunkId(partition, 1, ChunkId.Kind.CHECKPOINT, 0, 2, 0, true);
+            rig.put(List.of(new HistoryChunk(id, List.of(new byte[1000]))), () -> {});
+            rig.settle();
+        }
+
+        assertThat(rig.disk.usedBytes()).isLessThan(allBytes * 5 / 4);
+        assertThat(rig.read(rig.held(1000))).hasSize(1000);
+    }
+
+    @Test
     void aChunkDamagedWhileOpenIsLeftOutAndForgotten() throws IOException {
         var rig = new Rig(3);
         List<ChunkId> ids = List.of(Rig.lineage(0, 1), Rig.lineage(0, 2));

@@ -54,6 +54,7 @@ public final class Checkpointer {
     }
 
     private final TableSizes tableSizes = new TableSizes();
+    private final ReplayDebt.UsualDelta usualDelta = new ReplayDebt.UsualDelta();
     private final Context context;
     private final ClusterState state;
     private final Replicas replicas;
@@ -114,7 +115,7 @@ public final class Checkpointer {
         }
         written++;
         if (job.checkpoint.base()) replica.peak.baseRecorded();
-        replica.debt.wrote(job.checkpoint.base(), job.bytes, job.rowBytes);
+        replica.debt.wrote(job.checkpoint.base(), job.bytes, job.rowBytes, usualDelta);
         if (replica.diverged) {
             replica.diverged = false;
             replica.problem = "";
@@ -208,7 +209,7 @@ public final class Checkpointer {
                 || state.purgeAwaits(partition)
                 || replica.idempotency().needsBase(replica.deltaFrom)
                 || hasShrunk(replica)
-                || replica.debt.wantsBase();
+                || replica.debt.wantsBase(usualDelta);
         long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
         boolean partial = replica.head > state.wholeEpoch();
         // Read at a partial epoch, it would lack rows that readers of the last whole one still see.

@@ -1,5 +1,6 @@
 package io.tidetable.core.replica;
 
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.config.Tuning;
 import java.util.List;
 
@@ -37,15 +38,22 @@ final class ReplayDebt {
         }
     }
 
+    /** What share of its base the last delta of a node has replaced. A partition that has written none goes by that. */
+    static final class UsualDelta {
+        private double share;
+    }
+
     private long nanos;
     private long bytes;
     private long sinceNanos;
     private long growthBytes;
-    private long mostMemoryBytes;
+    private long mostRows;
+    private long memoryBytes;
     private long checkpointed;
     private long baseBytes;
     private long deltaBytes;
     private long expectedDeltaBytes;
+    private boolean hasWrittenDelta;
     private long mostRowBytes;
 
     static Total total(List<Replica> replicas, long now) {
@@ -58,7 +66,7 @@ final class ReplayDebt {
             nanos += replica.debt.nanos;
             bytes += replica.debt.bytes;
             growthBytes += replica.debt.growthBytes;
-            rowBytes += replica.debt.mostMemoryBytes;
+            rowBytes += replica.debt.memoryBytes;
             oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
         }
         return new Total(nanos, bytes, oldestNanos, growthBytes, rowBytes);
@@ -70,10 +78,13 @@ final class ReplayDebt {
         bytes += lineageBytes;
     }
 
-    /** Call with the memory of the rows, after an epoch that has left that much lineage. */
-    void noteGrowth(long memoryBytes, long lineageBytes) {
-        growthBytes += Math.clamp(memoryBytes - mostMemoryBytes, 0, lineageBytes);
-        mostMemoryBytes = Math.max(mostMemoryBytes, memoryBytes);
+    /** Call after an epoch that has left that much lineage. It goes by the number of rows, since memory grows in steps, and with old versions. */
+    void noteGrowth(Rows rows, long lineageBytes) {
+        long count = rows.rowCount();
+        memoryBytes = rows.bytes();
+        if (count <= mostRows) return;
+        growthBytes += Math.min((count - mostRows) * (memoryBytes / count), lineageBytes);
+        mostRows = count;
     }
 
     long growthBytes() {
@@ -114,18 +125,20 @@ final class ReplayDebt {
     }
 
     /** Deltas are worth it until they add up to a third of a base. Each disk keeps them beside it, and a load reads them all. */
-    boolean wantsBase() {
-        return deltaBytes + expectedDeltaBytes >= baseBytes / 3;
+    boolean wantsBase(UsualDelta usual) {
+        long expectedBytes = hasWrittenDelta ? expectedDeltaBytes : (long) (usual.share * baseBytes);
+        return deltaBytes + expectedBytes >= baseBytes / 3;
     }
 
     /** @param rowBytes what the rows took in memory and in the spill file, when the checkpoint began */
-    void wrote(boolean base, long checkpointBytes, long rowBytes) {
+    void wrote(boolean base, long checkpointBytes, long rowBytes, UsualDelta usual) {
         if (base) {
             mostRowBytes = rowBytes;
             baseBytes = checkpointBytes;
             deltaBytes = 0;
             // Decays, so that a partition that has cooled down tries a delta again.
             expectedDeltaBytes -= expectedDeltaBytes / 20;
+            usual.share -= usual.share / 20;
         } else {
             // New rows replace nothing in the base. Another base would only put them on the disks twice.
             long newBytes = Math.clamp(rowBytes - mostRowBytes, 0, checkpointBytes);
@@ -133,6 +146,8 @@ final class ReplayDebt {
             baseBytes += newBytes;
             expectedDeltaBytes = checkpointBytes - newBytes;
             deltaBytes += expectedDeltaBytes;
+            hasWrittenDelta = true;
+            usual.share = Math.min(1, (double) expectedDeltaBytes / Math.max(1, baseBytes));
         }
     }
 }

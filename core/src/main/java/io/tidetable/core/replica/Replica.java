@@ -171,7 +171,7 @@ public final class Replica {
         fileRequestIds();
         if (updates.entries().length > 0) unfiled = updates;
         debt.add(busyNanos, lineageBytes, now);
-        debt.noteGrowth(rows.bytes(), lineageBytes);
+        debt.noteGrowth(rows, lineageBytes);
         headBytes = lineageBytes;
     }
 }
