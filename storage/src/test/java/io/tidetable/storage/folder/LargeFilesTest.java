@@ -36,10 +36,15 @@ class LargeFilesTest {
 
     @Test
     void checkpointsAndSmallFilesDoNotWait() throws IOException {
-        assertThat(growthAtFirstCopy(LARGE, ChunkId.Kind.CHECKPOINT, _ -> 64)
+        assertThat(growthAtFirstCopy(LARGE, ChunkId.Kind.CHECKPOINT, _ -> 32)
                         .orElseThrow()
                         .ofLive())
                 .isBetween(1.7, 1.9);
+        assertThat(growthAtFirstCopy(LARGE, ChunkId.Kind.CHECKPOINT, _ -> 64)
+                        .orElseThrow()
+                        .ofLive())
+                .as("with 32 live files, 16 dead ones are the limit")
+                .isBetween(1.45, 1.65);
         assertThat(growthAtFirstCopy(SMALL, ChunkId.Kind.LINEAGE, _ -> 64)
                         .orElseThrow()
                         .ofLive())
