@@ -1,22 +1,10 @@
 package io.tidetable.simulator;
 
-import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToReplicator;
-import io.tidetable.core.spi.storage.ChunkBatch;
-import io.tidetable.core.spi.storage.ChunkId;
-import io.tidetable.simulator.job.Ledger;
-import io.tidetable.simulator.world.Server;
-import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import java.io.ByteArrayOutputStream;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.config.Tuning;
+import io.tidetable.core.spi.engine.Rows;
 import java.util.List;
 
 /** The lineage that a partition's checkpoints do not cover, and what those checkpoints have cost. */
