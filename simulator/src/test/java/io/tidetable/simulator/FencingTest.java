@@ -294,6 +294,7 @@ class FencingTest extends SettlingScript {
     /** The owner finishes its epoch, but nobody hears of it in time. The model then finds each event applied once. */
     @Test
     void ofTwoAttemptsThatFinishOneCounts() {
+        node = followerWithoutProducers();
         Server controller = leader();
         Map<Server, ToController.Prepared> finished = new LinkedHashMap<>();
         long[] redone = new long[state.partitions()];
@@ -322,11 +323,29 @@ class FencingTest extends SettlingScript {
         }
         world.network.mend(node, controller);
 
-        // Events that had come through that node can be folded only once their producer has found another.
-        // A simulated producer that gives no progress reports waits 3 s for an answer.
-        within(3, () -> first.touched().stream().allMatch(t -> t.records() == 0 || redone[t.partition()] > 0));
+        int partition = first.touched().stream()
+                .filter(t -> t.records() > 0)
+                .findFirst()
+                .orElseThrow()
+                .partition();
+        assertThat(finished.get(owner(partition)).touched()).anyMatch(t -> t.partition() == partition);
+        within(1, () -> first.touched().stream().allMatch(t -> t.records() == 0 || redone[t.partition()] > 0));
         assertThat(state.recentlyCommitted(first.epoch())).isFalse();
         assertThat(state.members()).containsExactlyElementsOf(members);
+    }
+
+    /** Events that come through a node that is cut off are folded only once their producer has given that node up. */
+    private Server followerWithoutProducers() {
+        List<Server> idle = new ArrayList<>(followers(6));
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (message instanceof ToController.Report report
+                        && !report.input().ranges().isEmpty()) idle.remove(from);
+            }
+        });
+        world.timeline.runFor(2 * SECOND);
+        return idle.getFirst();
     }
 
     private void stutter(int pauseMillis, int periodMillis, int seconds) {

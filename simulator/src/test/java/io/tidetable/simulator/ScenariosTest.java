@@ -127,7 +127,7 @@ class ScenariosTest extends SettlingScript {
     }
 
     @Test
-    void aMemberThatAlwaysReportsLateIsNotLeftOutForEver() {
+    void writesThroughAMemberThatReportsLateEndBeforeAnyFence() {
         work();
 
         Server far = follower();

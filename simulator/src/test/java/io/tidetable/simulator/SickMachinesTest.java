@@ -130,15 +130,19 @@ class SickMachinesTest extends SettlingScript {
     }
 
     @Test
-    void aSomewhatSlowOwnerGetsLessWorkAndIsNotFenced() {
+    void aSomewhatSlowOwnerGetsLessWorkUntilItHasRecovered() {
         world.dice.endLongDelays();
         world.servers.forEach(server -> server.handicaps.workSlowdown = server.equals(node) ? 700 : 300);
         within(
                 30,
-                () -> owned(node) < 6
+                () -> owned(node) < 5
                         && status().problems().stream().anyMatch(line -> line.contains(node.name + " has been slow")));
         assertThat(fencings()).isEmpty();
+
         world.servers.forEach(server -> server.handicaps.workSlowdown = 1);
+        world.timeline.runFor(150 * SECOND);
+        assertThat(status().problems()).isEmpty();
+        assertThat(owned(node)).isGreaterThanOrEqualTo(5);
     }
 
     @Test

@@ -62,7 +62,7 @@ class WeatherTest {
         assertThat(staleUnderKills("move=1500")).isGreaterThan(free);
     }
 
-    /** Several kills, since one may hit a node that has no producer. */
+    /** Eight kills, since a kill may hit a node that has no producer, and producers gather on the nodes that are spared. */
     private static double staleUnderKills(String setting) {
         Climate climate = Climate.of(List.of("partitions=2", "record=0", setting));
         return Weather.measure(5, 26, Kind.QUICK_KILLS, climate).service().stalePercent();
