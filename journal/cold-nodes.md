@@ -47,3 +47,30 @@ A thread cannot raise its priority again. A fixed delay after the start would le
 
 Epochs of five million events ran twice as fast for each event as those of one million. But [a fault aborts an epoch](restart-of-all.md#a-slow-start), and recurring faults once aborted all the long ones.
 One rule now serves both: while input waits, an epoch may take a quarter of the time since the last fault, from one interval to four. It replaces the count of epochs after which an overload was called lasting.
+
+## Results
+
+These runs of `993bf0c2`, with all four changes and [the beat](the-beat.md), had five nodes on eight cores and the load on eight more. Another cluster's answers were being checked on the machine's other cores. Their own answers were not checked.
+
+| run | result | target |
+| --- | --- | --- |
+| 1x at once on 1.3 million rows, twice | Fresh after **13 and 12 s**. `cfb39775` was stale for all 28 s of its run, and committed 0.7 million events a second. | 5 s |
+| the same on a crowded host, with a node killed at 23 s | **Stale for all 42 s** | |
+| 6 million events a second for 60 s, on 11 million rows, with the requests of 2x | It committed 5.2 to 6.1 million. Update p99 by the second was **27 to 108 ms, and about 45 at the median**. | 4 million; 40 ms |
+| a ranked top 100 beside 1x | No read was stale. The first took **2.3 s**, and later ones **19 ms** on 1.2 million viewers and **11 ms** on 100,000 videos. | 2 s; 10 ms |
+
+A first run on a busy machine was fresh after 5 s. That was no result: its load generator had three cores, and sent most reads seconds late.
+
+On that busy machine, with 11 million rows at 1x, a first ranked query, filters, an export of 25 s and a first backup of 23 s made no read stale. Reads were stale for 0.24 s beside an unranked query, in a second when updates stalled too.
+The first ranked query took 3.1 s, and as long on 4 million rows, so its time is that of cold code. Other queries took 0.5 to 1.2 s.
+
+### A restarted node
+
+In two runs at 1x on that machine, a kill cost 0.5 and 0.1 s of stale reads, and the node's start another 0.6 and 1.6 s. The target is 0.5 s in all.
+
+**We expected the return of its partitions to be the cause, and it is not.** A trace of every epoch showed 250 partitions moving each 750 ms, while epochs took 110 to 300 ms. So the pace of moves was left alone.
+The late epochs came before the first move, while the new process took two of the eight shared cores to start. By then the other nodes' workers had begun to yield again, which they do 7 s after a recovery.
+
+### What is left
+
+A cold cluster is fresh within 5 s only if its code is compiled before the load comes. That needs a rehearsal of the job on made-up events, reads and a query, in the job's own class loader. It was not built.

@@ -27,3 +27,18 @@ After a tick that finds live input or updates, the next comes half an interval l
 Request ids already aged by one epoch an interval at most. The status's recent epochs, a scan's whole epochs, the distance at which a standby counts as level, and the time after which an idle stream loses its checksums were doubled.
 
 Two things are still counted in epochs, and so last half as long under load: a listing's cursor, whose 15 bits for the epoch cover over two hours, and the checksums of a stream's last 16 ranges.
+
+## What it costs at 2x
+
+In [the comparison at 2x](../docs/performance.md#twice-the-load), the two quiet runs of `993bf0c2` made 3.2 epochs a second, and their workers took 3.3 and 3.5 cores. The one quiet run of `cfb39775` made 1.8, and its workers took 2.6.
+That difference includes the [limits on inlining](cold-nodes.md#inlining), and the gain of standbys that fold in place. The beat spends whatever is idle, so all runs ended near 7.7 cores. The work for each partition and epoch is therefore the next thing to cut. Exact batches were not measured on that build.
+
+## Update p99 after a minute
+
+Earlier runs at 2x showed update p99 rising about 70 s into the load. In the three quiet runs above it did the opposite, on both builds: 25 to 60 ms until 60 to 75 s, and mostly 14 to 20 ms afterwards. **The cause of neither is known.**
+
+| guess | finding |
+| --- | --- |
+| The first request ids expire at 60 s, and the code for updates is compiled again. | Wrong, at 0.1x: one node's log of deoptimisations had none in that code from 40 to 100 s. |
+| Checkpoints reach their full pace. | The disk's writes climbed from 200 to 330 MB/s over that minute, but were highest once the p99 was low. |
+| Lineage files are first reused, so their syncs no longer allocate blocks. | Not tested. Trace the journal's syncs by the second next. |
