@@ -96,6 +96,14 @@ One cluster on two cores switched the shares on and off, three times each, under
 Such a read must show its account's acknowledged updates of the row, in a whole epoch. On a row that the account updates ten times a second, it therefore waits for the next commit, and only an earlier commit can shorten that.
 [The beat](the-beat.md) brings one. On `dev`, 40 reads at random moments took 199 ms at the median and 447 at most before it, and 78 and 245 with it. Nothing else was changed.
 
+## Redis and HTTP beside the main job
+
+With [the beat](the-beat.md) and its changes for a cold start, five nodes on eight cores had 1x with all reads through Redis. It was one run of 30 s after 45 s of warm-up, with 2 million viewers, and with a profiler on three nodes for half of it.
+No read was stale and no answer was wrong. Read p99 was 10.6 ms and update p99 16.8, on 5.8 cores. So the run missed the limit by 0.6 ms.
+The generator had only three cores, and its own delay in sending had a p99 of 2 to 3 ms in most seconds.
+
+A Redis read took the client loops about 8 µs. A third of that is the kernel, and a sixth is writing the row as text, half of which goes to its 32 floats. No other step has over a tenth.
+
 ## Not built
 
 | idea | why not |
