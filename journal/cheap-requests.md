@@ -59,10 +59,16 @@ Each further millisecond of a read's latency buys 0.05 to 0.1 cores, which is ab
 | A batch of events skips the search for its source's former names if there are none. | 5% of the protocol threads | Its share of the profile before. |
 | A batch of reads loads its rows in the `Warmer`'s tight loops. | 620 → 545 ns a read | One process read 64 rows at a time among 2.2 million, with its caches spoilt in between. The variants took turns. |
 | It also loads the earlier version of a row that a running epoch has changed. | 545 → 525 ns | The same. Half of the batches asked for the epoch before the newest. |
+| A batch of reads checks each table once, and a request's id is read only if it is decoded. | About 2% of the client loops | Their share of a profile before. |
 | Request ids lie in one page for 16 epochs, and not in an array and a page for each epoch. | A major collection takes 20 to 30 ms of processor time in place of 130 to 200. The heap is 202 MB in place of 240. | One process held only a node's ids at 2x: 1,640 partitions, 240 epochs and 2.5 million ids. Two runs each. |
 
 The plan was to take the ids off the heap. But the collector's work goes by objects, and an array of numbers is one object however long it is. Off the heap, each page would have needed a rule for when a checkpoint may still read it.
 The ids now take 30,000 objects in place of 800,000. Copying them costs the protocol thread 0.2 ms more for each epoch.
+
+Whether the ids made update p99 rise 70 s into some runs is not known. That rise was not reproduced on the earlier build. One run of 170 s with the new pages did not show it, but its seconds' p99s ranged from 12 to 78 ms throughout.
+
+**In all, these changes save about a tenth of what requests cost, and the floor of 1.5 cores is missed.** No quiet machine has timed them together. With the requests of 2x, 1.5 million events and the quick beat, the client loops then took 1.28 cores here, the protocol threads 0.85 and the journal 0.10.
+Nearly half of the protocol threads' time is for epochs, lineage and checkpoints, in steps of which none has over 4%.
 
 ## Long pipelines
 
@@ -76,7 +82,7 @@ When 1,000 Redis clients each sent 3,000 reads at once, one turn of the node's c
 | before, the same connections with two reads each | 0 | 9 | 103 |
 
 The first try limited what a turn starts, and gained nothing. Each connection had a slice of 90 commands decoded before it could be told to wait, and those commands were inline ones, which went through two regular expressions. A thousand such slices were the second.
-So `FairShares` now hands out the slices themselves. The last row but one also has a plain loop in place of those expressions, which was not measured apart. The slowest updates that are left seem to be those that meet the thousand TLS handshakes.
+So `FairShares` now hands out the slices themselves. The last row but one also has a plain loop in place of those expressions, which was not measured apart. The slowest updates that are left seem to be those that meet the thousand TLS handshakes. [Making handshakes take turns too](../experiments/handshake-wait) did not shorten such waits, in [a trial on two cores](bugs/tls-fell-back-to-the-jdk.md).
 
 - Only bytes beyond a slice of 2 KB wait, so a client that sends a few commands at a time never does.
 - The connection that has had the fewest slices goes first, so a pipeline of 500 reads overtakes a storm.
@@ -98,9 +104,16 @@ Such a read must show its account's acknowledged updates of the row, in a whole 
 
 ## Redis and HTTP beside the main job
 
-With [the beat](the-beat.md) and its changes for a cold start, five nodes on eight cores had 1x with all reads through Redis. It was one run of 30 s after 45 s of warm-up, with 2 million viewers, and with a profiler on three nodes for half of it.
-No read was stale and no answer was wrong. Read p99 was 10.6 ms and update p99 16.8, on 5.8 cores. So the run missed the limit by 0.6 ms.
-The generator had only three cores, and its own delay in sending had a p99 of 2 to 3 ms in most seconds.
+These runs had [the beat](the-beat.md) and its changes for a cold start, and five nodes on eight cores. Each measured 30 s, after 40 or 45 s of warm-up, so none counts as held. There was no control, so they do not say which change helped.
+No read was stale, and no answer was wrong. The generator had only three cores.
+
+| readers, load | viewers | read p50, p99, p99.9 in ms | update p99 | the generator's own delay, p99 of a second | cores: client loops, all |
+| --- | --- | --- | --- | --- | --- |
+| Redis, 1x, with a profiler on three nodes for half of the time | 2 million | 3.8, 10.6, 17.7 | 16.8 | 2 to 7 ms | 1.8, 5.8 |
+| Redis, 1x | 1 million | 3.6, **8.0,** 11.7 | 14.5 | 2 to 4 ms | 1.6, 4.9 |
+| HTTP, 0.5x | 1 million | 1.6, 12.9, 30.1 | 16.5 | 2 to 15 ms | 2.8, 5.4 |
+
+The second run met every level. The third missed read p99. Its worst second was also the generator's worst, and 19 of its 30 seconds had a p99 of 9 ms or less.
 
 A Redis read took the client loops about 8 µs. A third of that is the kernel, and a sixth is writing the row as text, half of which goes to its 32 floats. No other step has over a tenth.
 

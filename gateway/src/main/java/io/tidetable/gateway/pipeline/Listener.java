@@ -23,7 +23,6 @@ import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.gateway.limits.FairShares;
 import io.tidetable.gateway.limits.GatewayLimits;
-import io.tidetable.gateway.limits.HandshakeWait;
 import io.tidetable.gateway.limits.Intake;
 import io.tidetable.gateway.limits.Rounds;
 import io.tidetable.gateway.request.Failure;
@@ -144,12 +143,12 @@ public final class Listener {
         served.add(channel);
         ChannelPipeline handlers = channel.pipeline();
         Turns turns = gathering.turnsOf(channel.eventLoop());
-        FairShares fair = shares.computeIfAbsent(channel.eventLoop(), loop -> new FairShares(loop, turns, System::nanoTime));
         Intake intake = new Intake(
                 budgets.pipelined(),
                 rounds.computeIfAbsent(channel.eventLoop(), loop -> new Rounds(loop, turns, gathering::turnNanos)),
-                fair.newShare());
-        tls.ifPresent(context -> handlers.addLast(new HandshakeWait(fair.newShare()), context.newHandler(channel.alloc())));
+                shares.computeIfAbsent(channel.eventLoop(), loop -> new FairShares(loop, turns, System::nanoTime))
+                        .newShare());
+        tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
         handlers.addLast(new UnreadReplies(budgets.unread(), intake, protocol), intake);
         decoders.forEach(handlers::addLast);
         handlers.addLast(new Pipeline(intake, turns, this::countGathered, budgets, meters));

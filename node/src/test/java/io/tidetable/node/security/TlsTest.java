@@ -84,7 +84,8 @@ class TlsTest {
             for (Object bytes; (bytes = near.readOutbound()) != null; ) far.writeInbound(bytes);
             for (Object bytes; (bytes = far.readOutbound()) != null; ) near.writeInbound(bytes);
         }
-        assertThat(List.of(client, server)).allMatch(end -> end.handshakeFuture().isSuccess());
+        assertThat(List.of(client, server))
+                .allMatch(end -> end.handshakeFuture().isSuccess());
         return new Connection(client, server);
     }
 
