@@ -113,7 +113,7 @@ No read was stale, and no answer was wrong. The generator had only three cores.
 | Redis, 1x | 1 million | 3.6, **8.0,** 11.7 | 14.5 | 2 to 4 ms | 1.6, 4.9 |
 | HTTP, 0.5x | 1 million | 1.6, 12.9, 30.1 | 16.5 | 2 to 15 ms | 2.8, 5.4 |
 
-The second run met every level. The third missed read p99. Its worst second was also the generator's worst, and 19 of its 30 seconds had a p99 of 9 ms or less.
+The second run met every level. The third missed read p99. Its worst second was also the generator's worst, and 20 of its 30 seconds had a p99 of 9 ms or less.
 
 A Redis read took the client loops about 8 µs. A third of that is the kernel, and a sixth is writing the row as text, half of which goes to its 32 floats. No other step has over a tenth.
 
