@@ -65,9 +65,10 @@ Each further millisecond of a read's latency buys 0.05 to 0.1 cores, which is ab
 The plan was to take the ids off the heap. But the collector's work goes by objects, and an array of numbers is one object however long it is. Off the heap, each page would have needed a rule for when a checkpoint may still read it.
 The ids now take 30,000 objects in place of 800,000. Copying them costs the protocol thread 0.2 ms more for each epoch.
 
-Whether the ids made update p99 rise 70 s into some runs is not known. That rise was not reproduced on the earlier build. One run of 170 s with the new pages did not show it, but its seconds' p99s ranged from 12 to 78 ms throughout.
+The ids were suspected of making update p99 rise about 70 s into some runs. That rise was not reproduced. On a quiet machine at 2x, update p99 was instead high until about then and low afterwards, with and without the new pages. The cause is not known.
 
-**In all, these changes save about a tenth of what requests cost, and the floor of 1.5 cores is missed.** No quiet machine has timed them together. With the requests of 2x, 1.5 million events and the quick beat, the client loops then took 1.28 cores here, the protocol threads 0.85 and the journal 0.10.
+**In all, these changes save about a tenth of what requests cost, and the floor of 1.5 cores is missed.** No quiet machine has timed them apart from the beat. With it, one machine at 2x showed 1.8 cores in the client loops against 2.0 before, and 1.07 in the protocol threads against 0.94.
+With the requests of 2x, 1.5 million events and the quick beat, the client loops then took 1.28 cores here, the protocol threads 0.85 and the journal 0.10.
 Nearly half of the protocol threads' time is for epochs, lineage and checkpoints, in steps of which none has over 4%.
 
 ## Long pipelines
