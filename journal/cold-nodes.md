@@ -71,6 +71,9 @@ In two runs at 1x on that machine, a kill cost 0.5 and 0.1 s of stale reads, and
 **We expected the return of its partitions to be the cause, and it is not.** A trace of every epoch showed 250 partitions moving each 750 ms, while epochs took 110 to 300 ms. So the pace of moves was left alone.
 The late epochs came before the first move, while the new process took two of the eight shared cores to start. By then the other nodes' workers had begun to yield again, which they do 7 s after a recovery.
 
+A trial kept the workers from yielding while a lost node is awaited, for 20 s at most. In two runs the node's start then cost 0 and 0.1 s of stale reads, and the kill 0.2 and 0.7 s. The control's load generator fell seconds behind, so that run is void.
+The trial is not in the product. Workers that do not yield raise update p99, so it would lengthen the lapse after every death, also where no node shares the cores. That cost is not measured. [The patch](../experiments/no-yielding-in-a-restart) is kept.
+
 ### What is left
 
 A cold cluster is fresh within 5 s only if its code is compiled before the load comes. That needs a rehearsal of the job on made-up events, reads and a query, in the job's own class loader. It was not built.
