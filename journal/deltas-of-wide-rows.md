@@ -26,3 +26,45 @@ The leading fields are always saved, since a fold writes them without further ch
 - **A deploy moves the tail.** A load gives rows the newest layout, so a delta says how long the fixed part was.
 - **Behind a key of about 450 bytes or more,** the mask lies beyond what each write saves for its undo.
 - **The first property test wrote one field an event,** and passed without the note of the leading fields.
+
+## Bounding the disk
+
+Smaller deltas alone did not shrink the disks. Four more changes did:
+
+| change | why |
+| --- | --- |
+| A base follows when deltas reach a third of the last one, not two thirds. | Each disk keeps the deltas beside the base. |
+| Checkpoints follow an import, and the import waits for them. | Its lineage is as large as its rows, and no file of it is freed until every partition has a checkpoint. Pacing alone left both on disk, 6 bytes for each stored byte, since the import outran the checkpoints. |
+| A large store of checkpoints is compacted at 1.25 times its live bytes, not 1.75. | The first GiB of dead bytes is still free, so small stores copy no more than before. What the extra copying costs was not measured. |
+| A partition that has written no delta goes by the node's last one. | Where a job rewrites whole rows, each partition learned that by keeping a delta as large as its base. Sampling the rows' epochs would not see how much of each row has changed. |
+
+The first measure of an import was the growth of the rows' memory. That grows in steps larger than an epoch's lineage, so it missed most of the import, and it would have counted the old versions of a rising load. It is now the number of rows.
+
+We did not raise the replay debt with the size of the state. It would write less, but lineage is already a fifth of the disk, and a restart would take longer.
+
+## What it gained
+
+`bench/wide-rows` counts these, with five nodes on a crowded machine, one run each. A stored byte is 4,200 for each viewer.
+
+The disk at hand could not take 2 GB a node. So **the model** has a sixteenth of that: 150,000 viewers, 256 partitions and 125,000 events a second, on three cores.
+Its files, chunks, `bulk-rate` and `lineage-size` are a sixteenth too, and `replay-debt` is 1 s. Its checkpoints came about every 200 s, where a real 1x has them about every 80.
+
+| for each stored byte | before | now | target | run |
+| --- | --- | --- | --- | --- |
+| disk while loading | 6 | 3.9; 4.4 | 5 | the model; 500,000 viewers |
+| disk at its highest | 9.4 in an earlier study | **6.5**: 5.2 of checkpoints, 1.25 of lineage | 5 | the model, for 300 s, into its second round of bases |
+| the same with 420 MB a node at all of 1x | not run | **9.3**, half of it lineage | | 500,000 viewers |
+| memory with standbys | 2.4 to 2.5, with 100,000 viewers | 2.3 to 2.4 in the model; 2.7 with 420 MB a node at 1x | 2.4 | |
+| rows read from the spill file, with 1.5 bytes of memory and a tenth of the rows active | 37,611 | 889 | | 100,000 viewers, 25 s |
+
+A delta of one changed float in each row is under a thirtieth of a base (`DeltaChainTest`).
+
+On eight cores, 500,000 viewers took all of 1x for 70 s on 5.1 cores, with no wrong or stale answer. **The run did not hold:** read p99 was 34 ms and update p99 37 ms, and not every partition had a checkpoint in that time.
+The generator had three cores, the machine's load average was 70, and no control ran beside it. So the cause of the miss is not known.
+
+The disk's target is missed because all partitions reach their most deltas together, at 4.0 live bytes, and the next round of bases then leaves a quarter of the files dead. Staggering the partitions' first bases should bring the checkpoints to about 4.4.
+
+## A restart of all
+
+Serving before the followers' files are verified is not built. Checking only the heads of frames at the start would let a damaged copy count, which R13 forbids.
+A safe form has a node say that its copy is not in sync until it has verified it. The owner's [repair by copying](repair-by-copying.md) would then find nothing to send, and record the copy. But placement, standbys and fencing all assume that some copy is in sync.

@@ -15,3 +15,13 @@ The owner writes no checkpoint of the partition while it copies, so no chunk of 
 
 The base remains for an owner whose own copy is not whole, for lineage from before an accepted replay, and for a history that is over twice the size of its rows.
 A copy does not pay the replay debt, as the base did, and the next standby replays that lineage.
+
+A copy goes at three times a base's pace, within `bulk-rate`, since it is written to one disk and not three.
+
+## What it gained
+
+`bench/wide-rows` counts the loopback bytes from a node's death until three copies are back, one run each. With 100,000 rows of 4 KB in three failure domains, a repair sent 2.2 bytes before and 0.8 after, for each byte of an even share of the copies.
+In those domains most nodes hold 0.83 of an even share. The second run had no deltas yet.
+
+A copy includes deltas and lineage, and other checkpoints go on beside it. So after 300 s of load it sent 1.5 bytes for each byte of rows, and just after a restart of all 1.7, when each partition's next checkpoint is a base.
+`RepairByCopyTest` holds a repair to 1.1 times what the lost node stored. The scenario `dead-wide-node` was not run, for lack of disk.
