@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,26 @@ class WindowMeetingsTest {
         window.sum("total", value);
         window.count("n");
     });
+
+    private static final long DELETE = 1, WRITE = 2;
+    private static final Job ORDERED = job -> {
+        var events = job.source("events");
+        var key = events.key("key");
+        events.integer("value");
+        var orders = job.source("orders");
+        var ordered = orders.key("key");
+        var what = orders.integer("what");
+        Table rows = job.table("rows");
+        IntegerField ever = rows.integer("ever");
+        events.keyBy(key).window("recent", rows, MINUTE).count("n");
+        events.keyBy(key)
+                .window("hour", rows, Span.sliding(ofMinutes(60), ofMinutes(10)))
+                .count("in_hour");
+        orders.keyBy(ordered).fold("obey", rows, (order, row, _) -> {
+            if ((order.get(what) & DELETE) != 0) row.delete();
+            if ((order.get(what) & WRITE) != 0) row.add(ever, 1);
+        });
+    };
 
     @FunctionalInterface
     private interface Body {
@@ -153,6 +174,25 @@ class WindowMeetingsTest {
             assertThat(job.advance(ofMinutes(1)).runEpoch().rows("rows")).isEmpty();
             assertThat(read(send(job, 1), "n")).isEqualTo(1);
         }
+    }
+
+    @Test
+    void aRowThatAFoldHasDeletedComesBackWithAllItsWindowsFieldsWhoeverMakesIt() {
+        List<UnaryOperator<JobTester>> makers = List.of(
+                job -> job.advance(ofMinutes(2)),
+                job -> job.update(Update.of("rows", "k").set("ever", 1)),
+                job -> order(job, WRITE),
+                job -> order(job, DELETE + WRITE));
+        for (var maker : makers) {
+            try (var job = send(send(new JobTester(ORDERED), 1), 1)) {
+                assertThat(order(job, DELETE).runEpoch().rows("rows")).isEmpty();
+                assertThat(read(maker.apply(job).runEpoch(), "in_hour")).isEqualTo(2);
+            }
+        }
+    }
+
+    private static JobTester order(JobTester job, long what) {
+        return job.send("orders", Map.of("key", "k", "what", what));
     }
 
     @Test

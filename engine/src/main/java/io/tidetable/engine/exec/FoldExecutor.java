@@ -39,6 +39,7 @@ import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.time.TimerService;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
+import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.catalog.Deadlines;
@@ -225,6 +226,7 @@ final class FoldExecutor {
             EventTimeBufferQueue dropped = update.delete() && plan.isHeld(table) ? new EventTimeBufferQueue(row) : null;
             try {
                 if (!row.apply(update, copy, saturating)) task.unapplied.add(from + i);
+                showWindows(task, table, row);
                 if (feed != null) feed.written(row, Changes.Cause.UPDATE);
                 boolean written = row.isWritten();
                 row.commit();
@@ -281,7 +283,8 @@ final class FoldExecutor {
         int id = stage.id();
         int keySlot = stage.key();
         long stride = record.slotBytes;
-        boolean watchesEach = feed != null || origins != null || (ranked && !task.replaying);
+        boolean windowed = !plan.windowed(stage.table()).running().isEmpty();
+        boolean watchesEach = windowed || feed != null || origins != null || (ranked && !task.replaying);
         int first = watchesEach ? from : foldStreaks(task, stage, from, end);
         long slots = batch.slots(from, first);
         long probe = probes.probe(first);
@@ -298,6 +301,7 @@ final class FoldExecutor {
                 failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
             else if (failure != null) failure = attemptInTurn(failure, context, record, row, probe, seed);
             if (failure == null) {
+                if (windowed) showWindows(task, stage.table(), row);
                 if (feed != null) feed.written(row, Changes.Cause.FOLD);
                 row.commit();
             } else if (task.replaying) {
@@ -311,6 +315,12 @@ final class FoldExecutor {
             }
         }
         record(task, from, unrecorded, end);
+    }
+
+    private void showWindows(TaskState task, int table, RowEditor row) {
+        WindowedTable windowed = plan.windowed(table);
+        if (row.isMadeAnew() && !windowed.running().isEmpty())
+            windowed.afterMaking(row, panes -> editors.of(task, panes));
     }
 
     /** Folds the {@link Streaks} with which a run starts, and returns the index after them. */
@@ -459,6 +469,7 @@ final class FoldExecutor {
         if (!beingRestored) plan.windowed(stage.table()).beforeImporting(record, imported ? 1 : 2, row);
         if (imported) row.replace(record, 1);
         else row.restore(record);
+        if (!beingRestored) showWindows(task, stage.table(), row);
         if (feed != null) {
             if (beingRestored) feed.noteExpiry();
             else if (imported || Deadlines.isChange(record.number(record.shape().slot(1))))

@@ -11,6 +11,7 @@ import io.tidetable.api.Window;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.window.WindowFields;
 import io.tidetable.engine.window.WindowFolds;
+import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.WindowField;
@@ -25,6 +26,7 @@ final class DeclaredWindow implements WindowFields.Site {
     final DeclaredTimer next;
     final List<WindowField> fields = new ArrayList<>();
     final Window handle;
+    final WindowFolds folds;
     /** The stage in which crowded keys' cells wait, whose clock is the window's. Null in batch time. */
     final @Nullable DeclaredSequence ahead;
 
@@ -53,7 +55,7 @@ final class DeclaredWindow implements WindowFields.Site {
         DeclaredSchema partials = job.addBuiltIn(new DeclaredSchema(job, "window", name));
         DeclaredSchema values = job.addBuiltIn(new DeclaredSchema(job, "values of window", name));
         job.declaredAsSchema.add(values);
-        var folds = new WindowFolds(name, span, order == null ? null : order.time(), panes, next, partials, values);
+        folds = new WindowFolds(name, span, order == null ? null : order.time(), panes, next, partials, values);
         Flow crowded = folds.combined(from, key).fold(name, panes, folds::gather);
         ahead = order == null
                 ? null
@@ -86,6 +88,10 @@ final class DeclaredWindow implements WindowFields.Site {
         IntegerField declared = table.integer(field);
         fields.add(new WindowField(field, name, ahead != null, meaning, true));
         return declared;
+    }
+
+    WindowedTable.Running running(Catalog catalog) {
+        return new WindowedTable.Running(catalog.tableIndex(new TableKind.Panes(table.name, name).name()), folds);
     }
 
     void check() {

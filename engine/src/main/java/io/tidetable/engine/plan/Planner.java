@@ -150,7 +150,13 @@ public final class Planner {
                 watches,
                 timing,
                 catalog.tables().stream()
-                        .map(table -> WindowedTable.of(catalog, table))
+                        .map(table -> WindowedTable.of(
+                                catalog,
+                                table,
+                                job.timing.windows.stream()
+                                        .filter(window -> window.table.name.equals(table.name()))
+                                        .map(window -> window.running(catalog))
+                                        .toList()))
                         .toList());
     }
 

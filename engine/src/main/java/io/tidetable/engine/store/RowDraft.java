@@ -35,6 +35,7 @@ public class RowDraft {
 
     int fixedBytes;
     boolean exists;
+    private boolean made;
     long keyHash;
 
     @SuppressWarnings("NullAway.Init") // Set by bind.
@@ -173,7 +174,7 @@ public class RowDraft {
         this.key = key;
         keyLength = length;
         enter(READING, Integer.MIN_VALUE);
-        deleted = false;
+        deleted = made = false;
         head = ProbeBatch.head(probe);
         long newest = ProbeBatch.row(probe);
         if (head != 0 && ((moved >>> keyHash) & 1) == 0 && isUsual(newest, key, length)) {
@@ -211,6 +212,11 @@ public class RowDraft {
     /** Whether the row has been written or deleted since it was opened. */
     public final boolean isWritten() {
         return mode != READING || deleted;
+    }
+
+    /** Whether a write since it was opened has made the row from nothing, as after a delete or an expiry. */
+    public final boolean isMadeAnew() {
+        return made && exists;
     }
 
     /** Whether the row is still in the slot where it was found. Committing it and opening it again would then show the same. */
@@ -283,6 +289,7 @@ public class RowDraft {
     /** Gives the row a record's fields, and defaults for the rest. */
     final void fill(Slots record, RowFilling filling) {
         drop();
+        made = true;
         startBlank(filling.tailBytes(record));
         filling.fill(record, fields);
     }
@@ -355,7 +362,7 @@ public class RowDraft {
     }
 
     private void startMissing(int tailRoom) {
-
+        made = true;
         startBlank(tailRoom);
         Memory.zero(fields, fixedBytes);
     }

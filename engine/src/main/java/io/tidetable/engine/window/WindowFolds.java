@@ -170,6 +170,11 @@ public final class WindowFolds {
         return slid.keyBy(valuesKey).combine((_, _) -> {});
     }
 
+    /** If the panes have yet to be packed, their timer is due, and {@link #show} follows. */
+    void showFrom(Row paneRow, Row row) {
+        for (Column column : columns.all) row.set(column.shown(), panes.value(paneRow, column));
+    }
+
     public void show(Tuple record, Row row) {
         for (Column column : columns.all) row.set(column.shown(), record.get(column.carried()));
     }

@@ -9,6 +9,7 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.Right;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ final class Connection {
     private boolean readOnly;
     private boolean greetsWithReadOnly;
     private boolean crowded;
+    private final List<Runnable> inputTasks = new CopyOnWriteArrayList<>();
+    private volatile boolean inputEnded;
 
     Connection(long id, Channel channel, Accounts accounts, SharedSessions sessions) {
         this.id = id;
@@ -47,6 +50,7 @@ final class Connection {
                 channel.eventLoop().schedule(dropStranger, GatewayLimits.PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> {
             deadline.cancel(false);
+            endInput();
             if (seat != null) seat.leave();
             seat = null;
         });
@@ -105,6 +109,18 @@ final class Connection {
 
     void noteCrowding() {
         crowded = true;
+    }
+
+    /** Runs the task once the client has closed its side, and returns what calls that off. Any thread. */
+    Runnable whenInputEnds(Runnable task) {
+        inputTasks.add(task);
+        if (inputEnded) task.run();
+        return () -> inputTasks.remove(task);
+    }
+
+    void endInput() {
+        inputEnded = true;
+        inputTasks.forEach(Runnable::run);
     }
 
     RespWriter reply() {

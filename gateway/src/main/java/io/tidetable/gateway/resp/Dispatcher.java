@@ -54,6 +54,12 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) connection.endInput();
+        context.fireUserEventTriggered(event);
+    }
+
+    @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         passRun(context);
     }

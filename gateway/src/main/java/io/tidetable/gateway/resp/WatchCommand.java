@@ -88,10 +88,12 @@ record WatchCommand(Connection connection, HeavyWork work) {
                     Watch watch = open.session().seeingUpdatesOf(account).watch(reads);
                     Runnable leave = work.watchers().admit(open.client(), reads);
                     var timeUp = new CompletableFuture<Boolean>().completeOnTimeout(true, seconds, TimeUnit.SECONDS);
+                    Runnable forget = connection.whenInputEnds(() -> timeUp.complete(true));
                     return next(watch, State.NONE)
                             .thenCompose(first -> untilOther(watch, first, known, timeUp))
                             .whenComplete((_, _) -> {
                                 timeUp.complete(false);
+                                forget.run();
                                 watch.close();
                                 leave.run();
                             })

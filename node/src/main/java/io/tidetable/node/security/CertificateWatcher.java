@@ -96,7 +96,12 @@ public final class CertificateWatcher implements AutoCloseable {
 
     private void adopt(Identity next) throws IOException {
         if (host.isPresent()) secrets.checkCertifies(next, host.get());
-        if (!next.onlyRenews(live.get())) {
+        Identity now = live.get();
+        // Wider trust is always safe. Held back with a new certificate, every node would wait for the others' trust.
+        if (next.authorities().containsAll(now.authorities())
+                && !next.authorities().equals(now.authorities()))
+            live.replace(new Identity(now.chain(), now.key(), next.authorities()));
+        if (!next.onlyRenews(now)) {
             Sockets trial = Sockets.mutualTls(new LiveIdentity(next).context());
             for (String peer : peers.get()) {
                 Optional<Sockets.Distrust> distrust = trial.tryTrust(peer);
@@ -109,7 +114,7 @@ public final class CertificateWatcher implements AutoCloseable {
                                 case NO_ANSWER ->
                                     "the node at %s has not said yet whether it accepts the new ones".formatted(peer);
                                 case OF_THE_PEER ->
-                                    "the new authority.pem lacks the authority of the node at %s: give all nodes their new certificates first"
+                                    "the new authority.pem lacks the authority of the node at %s: keep that authority in the file until all nodes use their new certificates"
                                             .formatted(peer);
                             });
             }

@@ -9,10 +9,12 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
@@ -100,6 +102,9 @@ public record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Cer
         if (start.isAfter(now))
             throw new IOException(
                     secrets.certificate() + " is not valid before " + start + ", and this clock says " + now);
+        if (!suitsAllClients(chain.getFirst().getPublicKey()))
+            throw new IOException(secrets.certificate()
+                    + " needs an RSA key, or an EC key on P-256 or P-384, since some clients offer no others");
         if (signers().isEmpty())
             throw new IOException(
                     "%s is signed by no authority in %s: add its authority to that file first, on all nodes and clients"
@@ -117,6 +122,13 @@ public record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Cer
                             + e.getMessage(),
                     e);
         }
+    }
+
+    static boolean suitsAllClients(PublicKey key) {
+        return key instanceof ECPublicKey curve
+                ? List.of(256, 384)
+                        .contains(curve.getParams().getCurve().getField().getFieldSize())
+                : key.getAlgorithm().equals("RSA");
     }
 
     private static Instant expiryOf(X509Certificate certificate) {

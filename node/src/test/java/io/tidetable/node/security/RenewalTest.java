@@ -13,6 +13,8 @@ import io.tidetable.wire.view.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
+import java.security.PublicKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +66,39 @@ class RenewalTest {
             assertThat(watcher.problems()).isEmpty();
             assertThat(live.get()).isNotEqualTo(first).isEqualTo(Identity.read(secrets));
         }
+    }
+
+    @Test
+    void aNodeTrustsAFurtherAuthorityEvenWhileItHoldsItsNewCertificateBack() throws Exception {
+        var live = new LiveIdentity(Identity.read(secrets));
+        Identity first = live.get();
+        var other = new SecretsFolder(root.resolve("other"));
+        other.create(List.of("a.example"));
+        PrivateFiles.write(secrets.certificate(), Files.readString(other.certificate()));
+        PrivateFiles.write(secrets.key(), Files.readString(other.key()));
+        PrivateFiles.write(
+                secrets.authority(), Files.readString(secrets.authority()) + Files.readString(other.authority()));
+        try (var watcher = new CertificateWatcher(secrets, live, Optional.empty(), () -> {
+            throw new IllegalStateException("no peer agrees yet");
+        })) {
+            assertRefused(watcher, "no peer agrees yet");
+        }
+
+        assertThat(live.get().chain()).isEqualTo(first.chain());
+        assertThat(live.get().authorities()).hasSize(2);
+    }
+
+    @Test
+    void onlyKeysThatAllClientsOfferAreTaken() throws Exception {
+        assertThat(List.of(publicKey("RSA", 2048), publicKey("EC", 256), publicKey("EC", 384)))
+                .allMatch(Identity::suitsAllClients);
+        assertThat(List.of(publicKey("Ed25519", 255), publicKey("EC", 521))).noneMatch(Identity::suitsAllClients);
+    }
+
+    private static PublicKey publicKey(String algorithm, int bits) throws Exception {
+        var generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(bits);
+        return generator.generateKeyPair().getPublic();
     }
 
     @Test

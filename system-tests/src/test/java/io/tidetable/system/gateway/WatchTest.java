@@ -15,7 +15,10 @@ import io.tidetable.client.Watch;
 import io.tidetable.system.support.LedgerCluster;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.tools.cluster.LocalNode;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -200,6 +203,27 @@ class WatchTest extends LedgerCluster {
         List<?> row = (List<?>) ((List<?>) blocked.join().get(3)).getFirst();
         assertThat(row.stream().map(WatchTest::text)).containsSequence("count", "7");
         assertThat(text(blocked.join().get(0))).isNotEqualTo(tag);
+    }
+
+    @Test
+    void aRedisWatchEndsWhenItsClientClosesItsSide() throws IOException {
+        var address = node(0).address().resp();
+        try (var socket = new Socket(address.host(), address.port())) {
+            socket.setSoTimeout(25_000);
+            var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            socket.getOutputStream().write(watchCommand("-"));
+            String tag = replies.lines().skip(2).findFirst().orElseThrow();
+            socket.getOutputStream().write(watchCommand(tag));
+            socket.shutdownOutput();
+
+            assertThat(replies.lines().filter("*4"::equals).count()).isOne();
+        }
+    }
+
+    private static byte[] watchCommand(String tag) {
+        return "*4\r\n$8\r\nTT.WATCH\r\n$%d\r\n%s\r\n$2\r\n30\r\n$9\r\nnotes:gus\r\n"
+                .formatted(tag.length(), tag)
+                .getBytes(UTF_8);
     }
 
     @Test
