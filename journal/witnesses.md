@@ -44,7 +44,19 @@ Each figure is from one run of 15 nodes. The real ones shared eight cores of a b
 | `simulate weather 15 60 kills`, with witnesses alone | 0 | 0.03% | 37; at most 305 |
 | `controller`, the same | 0.1% | 0.5% | 26; at most 282 |
 
-Pauses gain nothing from witnesses alone, since the cluster waits out most of them. Seeds 0 to 999 passed.
+Later we ran the last release and the whole new build on the same eight cores, seven minutes apart, with the same faults: `bench/weather --seed 7 --seconds 42`. Each is one run, and the builds differ in much more than witnesses.
+
+| last release, then this build | stale | bad Redis reads | slow Redis reads within 1.5 s of a kill | update p99, ms | slowest update, ms |
+| --- | --- | --- | --- | --- | --- |
+| `kill-10`, five kills | 0, 0.03% | 1.7%, **3.0%** | 112, 9 | 111, 67 | 692, **420** |
+| `controller`, three kills | 0, 0 | 2.8%, 1.2% | 199, 50 | 112, 55 | 946, 655 |
+| `pauses` | 0.7%, **1.3%** | 0.7%, **2.3%** | | 477, **494** | |
+
+The wait for the lease is gone, but the figures in bold miss their targets. Nearly all slow Redis reads of `kill-10` fell in two seconds, about five seconds after the first kill, when updates were slow too.
+Reads with a token took 57 ms at most then, and Redis reads up to 555 ms. We did not find out whether they waited for a witness, or the port's node for a core.
+Pauses gain nothing from witnesses, since the cluster waits out most of them. We did not find out why they came out worse than with the last release.
+
+Seeds 0 to 999 passed with witnesses alone, and 2,000 to 2,999 with the whole build.
 
 ## What it costs
 
