@@ -34,7 +34,7 @@ Smaller deltas alone did not shrink the disks. Four more changes did:
 | change | why |
 | --- | --- |
 | A base follows when deltas reach a third of the last one, not two thirds. | Each disk keeps the deltas beside the base. |
-| Checkpoints follow an import, and the import waits for them. | Its lineage is as large as its rows, and no file of it is freed until every partition has a checkpoint. Pacing alone left both on disk, 6 bytes for each stored byte, since the import outran the checkpoints. |
+| Checkpoints follow an import, and the import waits for them. | Its lineage is as large as its rows, and no file of it is freed until every partition has a checkpoint. Pacing alone left both on disk, 5.7 bytes for each stored byte, since the import outran the checkpoints. |
 | A large store of checkpoints is compacted at 1.25 times its live bytes, not 1.75. | The first GiB of dead bytes is still free, so small stores copy no more than before. What the extra copying costs was not measured. |
 | A partition that has written no delta goes by the node's last one. | Where a job rewrites whole rows, each partition learned that by keeping a delta as large as its base. Sampling the rows' epochs would not see how much of each row has changed. |
 
@@ -51,7 +51,7 @@ Its files, chunks, `bulk-rate` and `lineage-size` are a sixteenth too, and `repl
 
 | for each stored byte | before | now | target | run |
 | --- | --- | --- | --- | --- |
-| disk while loading | 6 | 3.9; 4.4 | 5 | the model; 500,000 viewers |
+| disk while loading | 5.6, with 100,000 viewers | 3.9; 4.4 | 5 | the model; 500,000 viewers |
 | disk at its highest | 9.4 in an earlier study | **6.5**: 5.2 of checkpoints, 1.25 of lineage | 5 | the model, for 300 s, into its second round of bases |
 | the same with 420 MB a node at all of 1x | not run | **9.3**, half of it lineage | | 500,000 viewers |
 | memory with standbys | 2.4 to 2.5, with 100,000 viewers | 2.3 to 2.4 in the model; 2.7 with 420 MB a node at 1x | 2.4 | |
@@ -65,6 +65,18 @@ The generator had three cores, the machine's load average was 70, and no control
 The disk's target is missed because all partitions reach their most deltas together, at 4.0 live bytes, and the next round of bases then leaves a quarter of the files dead. Staggering the partitions' first bases should bring the checkpoints to about 4.4.
 
 ## A restart of all
+
+With 2.9 GB on eight cores, reads were fresh 22 s after the nodes were started again, in one run. The target is 10 s, and an earlier study saw 24. One node's log gives:
+
+| step | s |
+| --- | --- |
+| the process starts and listens | 3 |
+| it verifies its files, 2.8 GB | 5 |
+| it joins, and gets its partitions | 4 |
+| it loads 637 MB of checkpoints, in 4.7 s of workers' time, and replays 86 MB of lineage, in 9.3 | 9.5 |
+
+So verifying later would save 5 s here, and more on a larger node. The replay takes more. Before the kill, that run's requests were answered up to a minute late, while its events were fresh.
+It had only 20 s of warm-up, and its generator shared three cores with other work at first. We did not find the cause.
 
 Serving before the followers' files are verified is not built. Checking only the heads of frames at the start would let a damaged copy count, which R13 forbids.
 A safe form has a node say that its copy is not in sync until it has verified it. The owner's [repair by copying](repair-by-copying.md) would then find nothing to send, and record the copy. But placement, standbys and fencing all assume that some copy is in sync.
