@@ -15,6 +15,7 @@ A routed event took 36 bytes, though lineage holds the same event in 10.
 | Differences from a model, with varints for numbers | 24 | 21 ns to write, and 5 to read |
 | The same, with the widths of numbers in the model | 25 | 14 ns to write, and none to read |
 | **The same, and only the varying bits of a rest of up to eight bytes** | **21** | 5 to 14 ns to write. Owner and standby together were within 1% of before. |
+| The same for partial results, and varints in the blocks' directories | 18 | Within 1% of the row above. It is not merged yet. |
 
 Times are from [paired engines](../experiments/paired-engines), one run each.
 
@@ -24,6 +25,19 @@ It sends the model once to each node, and later records as differences. A record
 A partition's input comes from dozens of tasks. Ranges have round ends, so that their models are mostly equal, and the gatherer then copies only one.
 
 Models are never stored. Lineage and digests are as before.
+
+## The aim is missed
+
+| five servers | bytes between servers, for each event |
+| --- | --- |
+| without models: 4 million viewers, at 2x with half the updates, about 45 s into the load | 79 |
+| with them: the same rows at 2.5x, with hardly any updates | 57 |
+| with the last row above too: 10 million viewers at 1.5x with all updates, from 90 to 140 s into the load | **73** |
+| the same, from 60 to 65 s | 77 |
+
+Each is one run, counted from the sockets on a busy machine. The last two are the ones that count, and have no run of the old build beside them.
+By arithmetic they have 15 bytes of shuffles and 30 of lineage and updates, which leaves about 30 for checkpoints. Those are paced by the time that a replay would take, so a slower machine writes more of them.
+Half as many checkpoints would about meet the aim, and double the lineage that a restart replays.
 
 ## Wrong guesses
 
