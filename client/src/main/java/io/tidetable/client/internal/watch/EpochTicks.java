@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
@@ -40,6 +41,15 @@ public final class EpochTicks {
         else waiting.add(waiter);
         goOn();
         return waiter.tick;
+    }
+
+    /** The task does not run once the client is closed. */
+    Future<?> afterAnInterval(Runnable task) {
+        try {
+            return dispatcher.loop().schedule(task, dispatcher.view().topology().intervalNanos(), TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException closed) {
+            return CompletableFuture.completedFuture(null);
+        }
     }
 
     private void goOn() {

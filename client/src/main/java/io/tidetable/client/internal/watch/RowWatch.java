@@ -10,6 +10,9 @@ import io.tidetable.client.internal.net.Call;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.wire.Refusal;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,11 @@ public final class RowWatch implements Watch {
     /** One read of all the rows, in the job that has them. */
     public record Look(JobId job, EpochTicks ticks, RowSet rows) {}
 
-    private record Position(JobId job, EpochTicks ticks, long epoch, boolean stale) {}
+    private record Position(JobId job, EpochTicks ticks, long epoch, boolean stale) {
+        Position asStale() {
+            return new Position(job, ticks, epoch, true);
+        }
+    }
 
     private final ReadSet reads;
     private final Dispatcher dispatcher;
@@ -30,6 +37,9 @@ public final class RowWatch implements Watch {
 
     /** Null until the first read. */
     private @Nullable Position position;
+
+    /** A read that was still open when the rows were reported stale. */
+    private @Nullable CompletableFuture<Look> overdue;
 
     /** It may be ahead of the rows' epoch, whose owners would otherwise be asked without a pause. */
     private long lastTick;
@@ -51,7 +61,7 @@ public final class RowWatch implements Watch {
         CompletableFuture<Event> event = new CompletableFuture<>();
         awaited = event;
         if (closed) close();
-        else if (position == null) look(event);
+        else if (position == null || overdue != null) look(event);
         else lookAtNextEpoch(position, event);
         return event.copy();
     }
@@ -77,12 +87,25 @@ public final class RowWatch implements Watch {
     }
 
     private void look(CompletableFuture<Event> event) {
-        var unused = CompletableFuture.completedFuture(reader)
-                .thenCompose(Supplier::get)
-                .whenComplete((look, failure) -> {
-                    if (failure == null) onRows(look, event);
-                    else onFailure(Futures.cause(failure), event);
+        CompletableFuture<Look> read = Objects.requireNonNullElseGet(
+                overdue, () -> CompletableFuture.completedFuture(reader).thenCompose(Supplier::get));
+        overdue = null;
+        Position before = position;
+        var settled = new AtomicBoolean();
+        // Silence means that the rows are fresh, so the caller must not wait for the read's whole timeout to hear otherwise.
+        Future<?> patience = before == null || before.stale || read.isDone()
+                ? CompletableFuture.completedFuture(null)
+                : before.ticks.afterAnInterval(() -> {
+                    if (settled.getAndSet(true)) return;
+                    overdue = read;
+                    moveTo(before.asStale(), List.of(), event);
                 });
+        var unused = read.whenComplete((look, failure) -> {
+            if (settled.getAndSet(true)) return;
+            patience.cancel(false);
+            if (failure == null) onRows(look, event);
+            else onFailure(Futures.cause(failure), event);
+        });
     }
 
     private void onRows(Look look, CompletableFuture<Event> event) {
@@ -102,7 +125,7 @@ public final class RowWatch implements Watch {
     private void onFailure(Throwable failure, CompletableFuture<Event> event) {
         Position before = position;
         if (before == null || dispatcher.closed() || !passes(failure)) event.completeExceptionally(failure);
-        else moveTo(new Position(before.job, before.ticks, before.epoch, true), List.of(), event);
+        else moveTo(before.asStale(), List.of(), event);
     }
 
     private static boolean passes(Throwable failure) {
