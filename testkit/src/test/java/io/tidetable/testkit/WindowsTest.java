@@ -4,6 +4,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tidetable.api.EventTime;
@@ -135,6 +136,22 @@ class WindowsTest {
             assertThat(row.getLong("sum")).isEqualTo(1);
             assertThat(row.getLong("min")).isEqualTo(Long.MIN_VALUE);
             assertThat(row.getLong("p90")).isGreaterThan(Long.MAX_VALUE / 64 * 63);
+        }
+    }
+
+    @Test
+    void expectedToFailAnIdleClockStartsAtADeployThoughItsSourceIsQuietAlready() {
+        Span span = Span.sliding(ofSeconds(30), ofSeconds(1));
+        try (var job = new JobTester(job(span, true, Duration.ZERO))) {
+            send(job, new Event("k", NOON, 1, 1));
+            long before = watermark(job.runEpoch().runFor(ofSeconds(20)));
+
+            job.deploy(job(span, true, ofSeconds(5)), Map.of()).runFor(ofSeconds(20));
+
+            assertThatThrownBy(() -> assertThat(watermark(job)).isGreaterThan(before))
+                    .isInstanceOf(AssertionError.class);
+            send(job, new Event("k", NOON, 1, 1));
+            assertThat(watermark(job.runEpoch().runFor(ofSeconds(20)))).isGreaterThan(before);
         }
     }
 

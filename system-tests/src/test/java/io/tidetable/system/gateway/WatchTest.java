@@ -276,16 +276,25 @@ class WatchTest extends LedgerCluster {
     @Order(Integer.MAX_VALUE - 2)
     void aWatchSaysStaleInAnOutageWithoutWaitingForItsReadToFail() throws IOException {
         try (Tidetable client = cluster.connect();
-                Watch watch = client.session().withTimeout(Duration.ofHours(1)).watch(new ReadSet().add(Selection.all("totals"), "hal"))) {
+                Watch watch = client.session()
+                        .withTimeout(Duration.ofHours(1))
+                        .watch(new ReadSet().add(Selection.all("totals"), "hal"))) {
             client.session().update(Update.of("totals", "hal").set("sum", 1));
             for (Watch.Event event = watch.next(); event.stale(); ) event = watch.next();
 
             cluster.stop();
             for (Watch.Event event = watch.next(); !event.stale(); ) event = watch.next();
             cluster.revive();
-            client.session().withTimeout(Duration.ofMinutes(1)).update(Update.of("totals", "hal").set("sum", 2));
+            client.session()
+                    .withTimeout(Duration.ofMinutes(1))
+                    .update(Update.of("totals", "hal").set("sum", 2));
 
-            assertThat(Stream.generate(watch::next).flatMap(event -> event.changes().stream()).filter(change -> change.row() != null).map(change -> change.row().getLong("sum")).filter(sum -> sum > 1).findFirst())
+            assertThat(Stream.generate(watch::next)
+                            .flatMap(event -> event.changes().stream())
+                            .filter(change -> change.row() != null)
+                            .map(change -> change.row().getLong("sum"))
+                            .filter(sum -> sum > 1)
+                            .findFirst())
                     .hasValue(2L);
         }
     }

@@ -11,9 +11,9 @@ import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.wire.Refusal;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,8 @@ public final class RowWatch implements Watch {
         overdue = null;
         Position before = position;
         var settled = new AtomicBoolean();
-        // Silence means that the rows are fresh, so the caller must not wait for the read's whole timeout to hear otherwise.
+        // Silence means that the rows are fresh, so the caller must not wait for the read's whole timeout to hear
+        // otherwise.
         Future<?> patience = before == null || before.stale || read.isDone()
                 ? CompletableFuture.completedFuture(null)
                 : before.ticks.afterAnInterval(() -> {
