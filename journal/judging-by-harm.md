@@ -60,6 +60,26 @@ A node behind a dead link used to be removed after 15 s, which aborted an epoch 
 
 Under kills every 3 s, one simulated node came to own 4.9 times its share. Survivors move up in their replica sets, each kill moves a seventh of the partitions, and the balancer moved back a sixty-fourth in a round. A node with over 1.75 times the mean now sheds at the pace of a drain, which left 2.6 to 3.4 times. The simulated cluster has only 98 partitions, for which that pace is eight times quicker. For 4,096 it is twice as quick.
 
+## Figures
+
+All are from a busy machine, with six or seven real nodes on two or three cores, under a light load. Each figure is one run, and the builds differ by the fixes above. Update p99 was 20 to 130 ms without any fault, so these show when the harm ends, and not that the levels hold.
+
+| fault | the harm ended after | afterwards |
+| --- | --- | --- |
+| a tenth of a node's packets lost | 5 s; 8 s | no stale read |
+| the same at the controller | 6 s; **25 s** in `bench/weather`, for an unknown reason | no stale read in the first run |
+| the controller's links 200 ms slower | under 15 s, twice | no stale read from 15 s on |
+| one sync in 50 takes 400 ms | 7 s; 9 s | It stayed out while the disk was sick. |
+| one link 100 ms slower | 5 s | It stayed out. |
+| one link dead | 4 s, twice | No second stall. |
+| the controller's disk hangs | 4 s, twice, against 8 s before | The lead moved after 1.4 s. |
+| a node runs for 10 ms in 30 | 6 s | |
+
+With six nodes on two cores of an overloaded host, the lossy node and the slow controller were still fenced and named, but 42 to 81% of reads stayed stale. A run with no fault had 48% stale there.
+
+Nobody was fenced in these runs: nine real nodes on three cores, calm and under kills and pauses; one minute of lasting overload; and 15 simulated nodes whose hosts stall for 12% of the time. A simulated overload did make one healthy node get less work.
+A false alarm costs one failover. Stale reads lasted for about half a second at such a fence. The node then stays out for 12 s, and its partitions move back in a few seconds of slower updates.
+
 ## A starved node, and a kill: two misses
 
 One run, on a busy machine: seven nodes on eight cores, at 0.4x with 1.65 million rows. Update p99 was 13 ms before any fault.
