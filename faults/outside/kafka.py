@@ -72,6 +72,8 @@ class Feeder(Client):
     def finish(self):
         with self._writing:
             self._end_books()
+            # So that the topic ends in records which no reader may apply.
+            self._write([(partition, None) for partition in range(len(self.books))], aborted=True)
 
     def _end_books(self):
         """A killed broker can give a transaction the wrong outcome, so counts cannot tell when the consumer has found all."""

@@ -3,9 +3,11 @@ package io.tidetable.system.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.client.Query;
 import io.tidetable.client.ReadResult;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalNode;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
@@ -286,7 +288,14 @@ class KafkaSourceTest extends KafkaFixture {
         deploy("envelope", "payload", "field.viewer", "key", "field.type", "header:kind", "field.ts", "timestamp");
         Run kept = Run.on(cluster, "dead-letters", "resend");
         // The count includes the letters of the other tests' topics.
-        assertThat(kept.json().get("kept").asInt()).isGreaterThanOrEqualTo(3);
+        assertThat(kept.json().get("kept").asInt())
+                .isEqualTo(client.session()
+                        .query(Query.of(Catalog.DEAD_LETTERS)
+                                .where("literal(stage):(decode)")
+                                .limit(1000)
+                                .sync())
+                        .rows()
+                        .size());
         assertThat(deadLetters()).hasSize(3);
         assertThat(kept.err()).contains("--stage '(decode)' --out-of-order");
         Run.on(cluster, "dead-letters", "resend", "--out-of-order").json();
