@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.FanOutJob;
 import io.tidetable.system.support.LedgerJob;
@@ -70,8 +71,11 @@ class LargeWorkTest {
     private static void assertTrails(Tidetable client) {
         long trail =
                 LongStream.rangeClosed(1, POSTS).filter(post -> post != GREEDY).reduce(0, FanOutJob::nextTrail);
+        // A new session may be shown the epoch before, by an owner that has yet to hear of the commit.
+        Session session = client.session();
+        session.sync();
         for (int reader = 0; reader < READERS; reader += 37)
-            assertThat(client.session().get("inboxes", "r" + reader).row().getLong("trail"))
+            assertThat(session.get("inboxes", "r" + reader).row().getLong("trail"))
                     .isEqualTo(trail);
     }
 
