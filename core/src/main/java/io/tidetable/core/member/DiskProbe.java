@@ -46,7 +46,7 @@ public final class DiskProbe {
         return full || failures >= MAX_FAILURES;
     }
 
-    /** For how long the present trial sync has been under way. */
+    /** For how long the present trial has been under way. */
     long waitNanos() {
         return syncing ? context.now() - syncingSinceNanos : 0;
     }
@@ -63,9 +63,13 @@ public final class DiskProbe {
                 }));
     }
 
-    private void trySync() {
+    private void beginWait() {
         syncing = true;
         syncingSinceNanos = context.now();
+    }
+
+    private void trySync() {
+        beginWait();
         context.ports().chunks().trySync(worked -> context.host().execute(() -> synced(worked)));
     }
 
@@ -78,8 +82,11 @@ public final class DiskProbe {
         long gapNanos = fenced && worked && !full ? periodNanos / FENCED_TRIALS : periodNanos;
         context.waits().tried(context.self(), syncingSinceNanos, gapNanos, context.now());
         context.host().after(Math.max(0, gapNanos - (context.now() - syncingSinceNanos)), () -> {
-            if ((full || fenced) && context.now() - roomTriedNanos >= ROOM_PERIODS * periodNanos) tryRoom(() -> {});
-            else trySync();
+            if ((full || fenced) && context.now() - roomTriedNanos >= ROOM_PERIODS * periodNanos) {
+                // No trial sync runs meanwhile, so a crawling disk would look well for as long as this takes.
+                beginWait();
+                tryRoom(() -> {});
+            } else trySync();
         });
     }
 }
