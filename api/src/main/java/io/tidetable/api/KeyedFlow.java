@@ -22,6 +22,13 @@ public interface KeyedFlow {
         void merge(MutableTuple into, Tuple from);
     }
 
+    /** Fills in a blank record from a pair. */
+    @FunctionalInterface
+    interface Joiner {
+        /** @param right null if a {@linkplain #leftJoin left join} has found none */
+        void join(Tuple left, Tuple right, MutableTuple to);
+    }
+
     /**
      * Makes the stage a combining one: each key's records are merged, by the senders first, and the stage gets one
      * record per key and epoch. Without this, it gets every record, in order.
@@ -51,6 +58,21 @@ public interface KeyedFlow {
      */
     default Window window(String name, Table table, Span span) {
         throw new UnsupportedOperationException(getClass().getName() + " lacks window");
+    }
+
+    /**
+     * Gives one record for each pair of a record of this flow and one of the right flow, if the two have the same key and their times lie
+     * within that distance. Both flows must be {@link #inEventTime}.
+     *
+     * @param name that of the table in which the join keeps recent records, and the start of its stages' names
+     */
+    default Flow join(String name, KeyedFlow right, Within within, Schema emits, Joiner joiner) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks join");
+    }
+
+    /** As {@link #join}, but a record of this flow that has found no partner in its time gives one record too. */
+    default Flow leftJoin(String name, KeyedFlow right, Within within, Schema emits, Joiner joiner) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks leftJoin");
     }
 
     /** Folds each record into its key's row. */

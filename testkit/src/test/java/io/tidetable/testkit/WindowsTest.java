@@ -4,7 +4,6 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tidetable.api.EventTime;
@@ -140,18 +139,16 @@ class WindowsTest {
     }
 
     @Test
-    void expectedToFailAnIdleClockStartsAtADeployThoughItsSourceIsQuietAlready() {
+    void anIdleClockStartsAtADeployThoughItsSourceIsQuietAlready() {
         Span span = Span.sliding(ofSeconds(30), ofSeconds(1));
         try (var job = new JobTester(job(span, true, Duration.ZERO))) {
             send(job, new Event("k", NOON, 1, 1));
             long before = watermark(job.runEpoch().runFor(ofSeconds(20)));
 
-            job.deploy(job(span, true, ofSeconds(5)), Map.of()).runFor(ofSeconds(20));
+            job.deploy(job(span, true, ofSeconds(5)), Map.of()).runFor(ofSeconds(4));
+            assertThat(watermark(job)).isEqualTo(before);
 
-            assertThatThrownBy(() -> assertThat(watermark(job)).isGreaterThan(before))
-                    .isInstanceOf(AssertionError.class);
-            send(job, new Event("k", NOON, 1, 1));
-            assertThat(watermark(job.runEpoch().runFor(ofSeconds(20)))).isGreaterThan(before);
+            assertThat(watermark(job.runFor(ofSeconds(16)))).isBetween(before + 19_000, before + 20_000);
         }
     }
 

@@ -8,7 +8,9 @@ import io.tidetable.wire.names.WindowField;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What the deploys so far have declared beside their schemas. Each deploy starts from its predecessor's.
@@ -27,6 +29,7 @@ import java.util.TreeMap;
  * @param everyCallWrites whether a fold's call to change a row renews the row even if it changes no byte. Up to 0.7.0 some such
  *     calls did not, and the lineage of those releases replays only by their rule.
  * @param sourceNames by source. One that only releases up to 0.8.0 have deployed has no entry.
+ * @param joinTables the tables in which a join of any job has kept its records
  * @param windowFields by table: the fields that a window of any job has written
  */
 public record Declarations(
@@ -42,6 +45,7 @@ public record Declarations(
         Feeds feeds,
         @Since(Format.V7) boolean everyCallWrites,
         @Since(Format.V8) Map<String, SourceNames> sourceNames,
+        @Since(Format.V8) List<String> joinTables,
         @Since(Format.V8) Map<String, List<WindowField>> windowFields) {
     public static final Declarations NONE = new Declarations(
             List.of(),
@@ -56,11 +60,13 @@ public record Declarations(
             Feeds.NONE,
             false,
             Map.of(),
+            List.of(),
             Map.of());
 
     /** A backup has these as JSON, and one of a release up to 0.8.0 lacks these members. */
     public Declarations {
         sourceNames = Objects.requireNonNullElse(sourceNames, Map.of());
+        joinTables = Objects.requireNonNullElse(joinTables, List.of());
         windowFields = Objects.requireNonNullElse(windowFields, Map.of());
     }
 
@@ -78,6 +84,7 @@ public record Declarations(
         public final Map<String, Long> unnamedChanges;
         public final Map<String, List<String>> ranked;
         public final Map<String, SourceNames> sourceNames;
+        public final Set<String> joinTables;
         public final Map<String, List<WindowField>> windowFields;
 
         Draft(Declarations from) {
@@ -93,6 +100,7 @@ public record Declarations(
             unnamedChanges = new TreeMap<>(from.unnamedChanges);
             ranked = new TreeMap<>(from.ranked);
             sourceNames = new TreeMap<>(from.sourceNames);
+            joinTables = new TreeSet<>(from.joinTables);
             windowFields = new TreeMap<>(from.windowFields);
         }
 
@@ -110,6 +118,7 @@ public record Declarations(
                     feeds,
                     everyCallWrites,
                     sourceNames,
+                    List.copyOf(joinTables),
                     windowFields);
         }
     }

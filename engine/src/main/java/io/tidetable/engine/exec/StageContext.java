@@ -8,11 +8,13 @@ import io.tidetable.engine.flow.Pipe;
 import io.tidetable.engine.flow.RecordFailedError;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.heap.HeapBudget;
+import io.tidetable.engine.join.JoinFolds;
 import io.tidetable.engine.plan.EventTimeBuffer;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.task.TaskTimers;
+import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
 import java.util.Objects;
@@ -20,7 +22,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a stage's fold on one thread, and is what the fold sees of its epoch. */
-final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness {
+final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness, JoinFolds.Scratch {
     private final KeyedFlow.@Nullable Fold fold;
     private final int key;
     private final Shuffle shuffle;
@@ -33,6 +35,7 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     private @Nullable TaskTimers timers;
     private long seed;
     private @Nullable Throwable failure;
+    private @Nullable Slots spare;
 
     StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle, Sums sums, HeapBudget heap) {
         super(new Slots(stage.emits(), sums), stage.then(), plan, shuffle);
@@ -93,6 +96,12 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     @Override
     public void keyCrowded(int number) {
         if (timers != null && !timers.epoch.watermarks.awaitsStart(number)) timers.epoch.keyCrowded = true;
+    }
+
+    @Override
+    public Slots spare(Shape shape) {
+        if (spare == null) spare = new Slots(shape);
+        return spare;
     }
 
     @Override

@@ -85,6 +85,7 @@ public final class Catalogs {
                 if (!table.ranked.isEmpty()) draft.ranked.put(table.name, List.copyOf(table.ranked));
         });
         declared = job.timing.declareWindows(job, declared, previous);
+        declared = DeclaredJoin.declareAll(job, declared);
         declared = job.timing.declare(job, declared.withTimes(times), previous);
         for (DeclaredStage stage : job.stages) {
             String name = retrySource(stage, declared);

@@ -11,6 +11,7 @@ import io.tidetable.api.Span;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
 import io.tidetable.api.Window;
+import io.tidetable.api.Within;
 import io.tidetable.engine.plan.step.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +166,24 @@ class DeclaredFlow implements Flow {
             return new DeclaredWindow(
                             DeclaredFlow.this, key, order, name, schema.job.own(table, DeclaredTable.class), span)
                     .handle;
+        }
+
+        @Override
+        public Flow join(String name, KeyedFlow right, Within within, Schema emits, Joiner joiner) {
+            return new DeclaredJoin(name, side(name), ((Keyed) right).side(name), within, emits, joiner, false).output;
+        }
+
+        @Override
+        public Flow leftJoin(String name, KeyedFlow right, Within within, Schema emits, Joiner joiner) {
+            return new DeclaredJoin(name, side(name), ((Keyed) right).side(name), within, emits, joiner, true).output;
+        }
+
+        private DeclaredJoin.Input side(String join) {
+            if (order == null)
+                throw new IllegalArgumentException(
+                        "join '" + join + "' goes by its records' times: call inEventTime on keyBy '" + key.name()
+                                + "' after " + origin);
+            return new DeclaredJoin.Input(this, schema, order.time());
         }
 
         private String checked(String name) {

@@ -35,6 +35,7 @@ final class DeclaredTiming {
     final List<DeclaredSequence> sequences = new ArrayList<>();
 
     final List<DeclaredWindow> windows = new ArrayList<>();
+    final List<DeclaredJoin> joins = new ArrayList<>();
     final EventRounds rounds;
 
     private boolean paused;
@@ -189,6 +190,7 @@ final class DeclaredTiming {
 
     /** @param firstReportStage the id from which the stages of the clocks' reports will lie, clock by clock */
     Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches, int firstReportStage) {
+        joins.forEach(join -> join.place(planner));
         List<Timing.Timer> planned = new ArrayList<>();
         for (DeclaredTimer timer : timers)
             planned.add(new Timing.Timer(

@@ -176,12 +176,14 @@ public final class SourceWatermark implements EventTime {
 
     /**
      * Whether the clock is about to tick for the first time after an outage, and no stream has given an event since. The silence
-     * of all then says nothing of which streams have ended, so it must not count until one of them is back.
+     * of all then says nothing of which streams have ended, so it must not count until one of them is back. A clock that is to advance when
+     * idle always ticks. If it has stopped under an earlier job, it starts again as after an outage.
      *
      * @param afterStop whether there has been an outage that batch time may not show
      */
     public boolean endsOutage(RowView row, long timeMillis, boolean afterStop) {
-        if (row.timer(tick) == 0 || awaitsInput(row)) return false;
+        if (row.timer(tick) == 0) return idleness != null && row.get(newest) > 0;
+        if (awaitsInput(row)) return false;
         if (afterStop) return true;
         return timeMillis - row.timer(tick) > OUTAGE_MILLIS
                 && unpack(row).stream()
@@ -345,6 +347,7 @@ public final class SourceWatermark implements EventTime {
             List<Entry> known = read(row).all();
             known.addFirst(OUTAGE);
             row.set(streams, pack(known));
+            if (idleness != null && row.timer(tick) == 0) row.setTimer(tick, context.timeMillis());
             return;
         }
         if (reported != BACKLOG && awaitsInput(row))

@@ -43,9 +43,11 @@ final class KeyHolders {
         mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
     }
 
+    /** The tables of records that wait for the watermark, or for a partner in a join. */
     static List<String> heldTables(Catalog catalog) {
         return catalog.tables().stream()
-                .filter(table -> table.kind() instanceof TableKind.Held)
+                .filter(table -> table.kind() instanceof TableKind.Held
+                        || catalog.declarations().joinTables().contains(table.name()))
                 .map(Catalog.Table::name)
                 .toList();
     }
@@ -54,7 +56,9 @@ final class KeyHolders {
     Map<String, Long> waitingRecords(long throughMillis) {
         Map<String, Long> newest = new ConcurrentSkipListMap<>();
         for (String table : heldTables(catalog)) {
-            List<Catalog.Field> fields = fieldsOf(((TableKind.Held) TableKind.of(table)).source());
+            Predicate<byte[]> namesKey = TableKind.of(table) instanceof TableKind.Held held
+                    ? record -> mentions.inRecord(fieldsOf(held.source()), record)
+                    : mentions::inKeptRecord;
             snapshot.scan(
                     table,
                     SCAN_THREADS,
@@ -65,7 +69,7 @@ final class KeyHolders {
                             int length = in.getInt();
                             byte[] record = new byte[Math.max(0, Math.min(length, in.remaining()))];
                             in.get(record);
-                            if (length > 0 && time <= throughMillis && mentions.inRecord(fields, record))
+                            if (length > 0 && time <= throughMillis && namesKey.test(record))
                                 newest.merge(table, time, Math::max);
                         }
                     }));

@@ -7,8 +7,11 @@ import io.tidetable.wire.FieldType;
 import io.tidetable.wire.ListText;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.join.KeptEntry;
+import io.tidetable.wire.join.TaggedValue;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -50,6 +53,21 @@ final class KeyMentions {
     /** In text a key counts only as a whole word, so the erasure of {@code u1} does not wait for the records of {@code u12}. */
     boolean inRecord(List<Catalog.Field> fields, byte[] record) {
         return inFields(fields, record, this::asWord);
+    }
+
+    /** As {@link #inRecord}, for what follows the length in a {@link KeptEntry}. */
+    boolean inKeptRecord(byte[] rest) {
+        try {
+            for (TaggedValue value : TaggedValue.allIn(rest, KeptEntry.VALUES - KeptEntry.NEXT)) {
+                if (value.type() == FieldType.CHOICE) continue;
+                var field = new Catalog.Field("", value.type(), value.length(), List.of(), Long.MIN_VALUE, false);
+                if (inRecord(List.of(field), Arrays.copyOfRange(rest, value.from(), value.from() + value.length())))
+                    return true;
+            }
+            return false;
+        } catch (MalformedException e) {
+            return anywhere(rest);
+        }
     }
 
     boolean inRow(byte[] key, Row row) {
