@@ -10,6 +10,7 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.spi.meter.EpochStep;
 
 /** Takes events in, and runs epochs over this node's partitions. */
 final class EpochRole implements Role {
@@ -79,6 +80,7 @@ final class EpochRole implements Role {
                 tickedIn = state.routingVersion();
                 lastTick = tick.tick();
                 tickNanos = context.now();
+                context.host().passed(EpochStep.TICKED, state.nextEpoch(), 0);
                 bulkAlone = tick.quotas().bulkAlone();
                 ingest.gatedTables().ticked(tick.version());
                 ingest.tick(tick);
@@ -93,6 +95,7 @@ final class EpochRole implements Role {
                                         state.intervalNanos(),
                                         context.tuning().stallAfter().toNanos()));
                 openedEpoch = opening.epoch().epoch();
+                context.host().passed(EpochStep.OPENED, openedEpoch, 0);
                 ingest.gatedTables().close(opening.closing());
                 executor.open(opening.unpack(state.layout().owners()));
             }

@@ -31,6 +31,7 @@ import io.tidetable.node.threads.FreeTime;
 import io.tidetable.node.threads.ProcessUsage;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
+import io.tidetable.node.trace.EpochTrace;
 import io.tidetable.storage.Storage;
 import io.tidetable.storage.io.FileDisk;
 import io.tidetable.storage.spill.SpillFolder;
@@ -129,8 +130,10 @@ final class Incarnation implements AutoCloseable {
     static Incarnation start(Surroundings around, Timer longTasks) throws IOException {
         var spill =
                 new SpillFolder(PrivateFiles.closeFolder(around.config.folder().spill()), around.config.diskIo());
+        EpochTrace trace = EpochTrace.ofThisProcess(around.config.id());
         ProtocolThread host = new ProtocolThread(
                 nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory, around.gathering);
+        host.keep(trace);
         ServerConfig.Threads threads = around.config.threads();
         var workers = new WorkerPool(
                 host,

@@ -25,6 +25,7 @@ import io.tidetable.core.spi.engine.OutputDeadline;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.core.spi.spill.Spill;
 import io.tidetable.core.wal.Cut;
@@ -208,6 +209,7 @@ public final class EpochExecutor {
         if (ending == null) return false;
         if (state.recentlyCommitted(ending.epoch())) {
             release(ending);
+            context.host().passed(EpochStep.COMMITTED, ending.epoch(), 0);
             ending.lineage.committed(context.now());
             staging.dropOvertaken(state);
         } else if (ending.routingVersion != routingVersion) {
@@ -292,9 +294,7 @@ public final class EpochExecutor {
 
     private void runRound(Run current, List<byte[]> blocks) {
         if (current.fetcher == null) {
-            if (current.round == 0)
-                current.firstInputBytes =
-                        blocks.stream().mapToLong(block -> block.length).sum();
+            if (current.round == 0) current.firstInputBytes = bytesOf(blocks);
             if (hasOverflowed(current)) return;
             current.fetcher = new BlockFetcher(context, current.input, staging, current.held, current.spill);
         }
@@ -303,8 +303,13 @@ public final class EpochExecutor {
         current.fetcher = null;
         current.waitedNanos = takeoverNanos + current.input.waitedNanos();
         current.running = true;
+        context.host().passed(EpochStep.HAS_INPUT, current.epoch(), bytesOf(blocks));
         current.work.supply(fetched.get());
         current.work.round(blocks, output -> ran(current, output));
+    }
+
+    private static long bytesOf(List<byte[]> blocks) {
+        return blocks.stream().mapToLong(block -> block.length).sum();
     }
 
     /** Tells the controller, once, if this node cannot finish the epoch. */
@@ -357,6 +362,7 @@ public final class EpochExecutor {
         if (current.aborting) return;
         if (hasOverflowed(current)) return;
         current.running = false;
+        context.host().passed(EpochStep.RAN_ROUND, current.epoch(), 0);
         if (current.round++ == 0) current.ranNanos = context.now();
         if (current.round == current.rounds) {
             if (mayGiveWay(current.open.shuffleBudget()) && updates.mustGoBefore(current.open.epoch()))
@@ -397,6 +403,7 @@ public final class EpochExecutor {
                 outputDeadlines(current.open.epoch()));
         current.sender.finish(() -> {
             if (current.aborting) return;
+            context.host().passed(EpochStep.PREPARED, current.epoch(), current.replicas.size());
             onPrepared.run();
             context.tellController(
                     new ToController.Ran(current.epoch(), current.waitedNanos + context.now() - current.ranNanos));

@@ -8,6 +8,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
@@ -173,10 +174,18 @@ public final class HistoryReplicator {
             for (int chunk = 0; chunk < batch.size(); chunk++) noLongerEmpty(batch.partition(chunk));
         for (ChunkBatch batch : batches) context.waits().writes(batch.bytes());
         DiskWatch disk = isLineage(batches) ? lineageDisk : checkpointDisk;
+        passed(EpochStep.LINEAGE_CAME, batches);
         store.put(unpurged(batches), disk.watching(() -> {
+            passed(EpochStep.LINEAGE_SYNCED, batches);
             for (ChunkBatch batch : batches) for (int chunk = 0; chunk < batch.size(); chunk++) stored(batch.id(chunk));
             context.send(from, TrafficClass.PROMPT, new ToReplicator.Stored(ticket));
         }));
+    }
+
+    private void passed(EpochStep step, List<ChunkBatch> batches) {
+        if (!isLineage(batches)) return;
+        long bytes = batches.stream().mapToLong(ChunkBatch::bytes).sum();
+        context.host().passed(step, batches.getFirst().id(0).to(), bytes);
     }
 
     /** A deposed owner's chunk may arrive after the last cleaning that its partition will ever have. */

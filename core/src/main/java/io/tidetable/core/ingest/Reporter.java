@@ -10,6 +10,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.Stopwatch;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.wire.frame.RemoteClock;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -209,6 +210,8 @@ final class Reporter {
         var age = new ToController.InputAge(
                 now - oldest, lag.report(answered.tick(), tickNanos, ranges), OutsideLag.of(context));
         var input = new ToController.Input(ranges, demands, lag.takeBehind(), finished.take());
+        long events = ranges.stream().mapToLong(ToController.Range::events).sum();
+        context.host().passed(EpochStep.REPORTED, state.nextEpoch(), events);
         reporting.run();
         context.tellController(new ToController.Report(
                 answered.tick(), input, age, hasUpdates.getAsBoolean(), memory.get(), clocks(now)));

@@ -9,6 +9,7 @@ import io.tidetable.core.member.Programs;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.core.spi.spill.Block;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -61,6 +62,7 @@ final class StandbyApplier {
 
     private Predicate<Rows> pinned = _ -> false;
     private long heldBytes;
+    private int runningTasks;
     private long jobEpoch = Replica.NO_EPOCH;
     private int jobVersion;
     private long ownEpoch = Replica.NO_EPOCH;
@@ -215,7 +217,9 @@ final class StandbyApplier {
         if (steps.isEmpty()) return;
         var replay = new Replay(
                 state.job().catalog(), programs.all(), state.wholeEpoch(), state.uncounted(), context.host());
-        for (List<Step> batch : Batches.of(steps, Step::bytes, taskBytes()))
+        List<List<Step>> batches = Batches.of(steps, Step::bytes, taskBytes());
+        runningTasks += batches.size();
+        for (List<Step> batch : batches)
             context.workers()
                     .run(
                             urgency,
@@ -253,6 +257,8 @@ final class StandbyApplier {
     }
 
     private void ended(List<Step> batch, List<Taken> results) {
+        if (--runningTasks == 0)
+            context.host().passed(EpochStep.STANDBYS_FOLDED, batch.getLast().replica.unsettledEpoch, 0);
         List<Replica> replicas = new ArrayList<>(batch.size());
         for (int i = 0; i < batch.size(); i++) {
             Replica replica = batch.get(i).replica;

@@ -1,5 +1,6 @@
 package io.tidetable.core.spi;
 
+import io.tidetable.core.spi.meter.EpochStep;
 import java.util.concurrent.TimeUnit;
 
 /** The protocol thread of one incarnation. All protocol code, and every callback of every port, runs on it. */
@@ -85,6 +86,9 @@ public interface Host {
     default long delayedNanos() {
         return pausedNanos();
     }
+
+    /** Notes a step of an epoch, if the node keeps a trace. */
+    default void passed(EpochStep step, long epoch, long amount) {}
 
     /**
      * Ends this incarnation: no later task or callback of it runs, and its client connections close. A new one starts on

@@ -4,8 +4,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import io.tidetable.core.spi.Host;
+import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Transport;
+import io.tidetable.node.trace.EpochTrace;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -38,6 +40,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final RunnableTime runnableTime = new RunnableTime();
     private final Pauses pauses = new Pauses(runnableTime);
+    private volatile EpochTrace trace = EpochTrace.NONE;
     private long probeDueNanos = nanos();
     private long stallBeganNanos;
     private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
@@ -48,6 +51,20 @@ public final class ProtocolThread implements Host, AutoCloseable {
         this.memory = memory;
         this.longTasks = longTasks;
         execute(this::probe);
+    }
+
+    /** Call before any work is given to it. The trace ends with this thread. */
+    public void keep(EpochTrace epochTrace) {
+        trace = epochTrace;
+    }
+
+    EpochTrace trace() {
+        return trace;
+    }
+
+    @Override
+    public void passed(EpochStep step, long epoch, long amount) {
+        trace.passed(step, epoch, amount);
     }
 
     public EventLoop loop() {
@@ -194,6 +211,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
         restart("closed");
         Transport.stop(group);
         runnableTime.close();
+        trace.close();
     }
 
     private void noteStall(long now) {

@@ -142,7 +142,7 @@ public final class WorkerPool implements Workers {
     }
 
     private void enqueue(Urgency urgency, Runnable task) {
-        queues.get(urgency.ordinal()).add(task);
+        queues.get(urgency.ordinal()).add(host.trace().counted(urgency, task));
         if (urgency == Urgency.RECOVERY) hurry();
         Semaphore crew = onDuty();
         crew.release();
@@ -156,7 +156,7 @@ public final class WorkerPool implements Workers {
 
     @Override
     public <T> void runLongest(Supplier<T> work, Consumer<T> then) {
-        longest.add(reporting(work, then));
+        longest.add(host.trace().counted(Urgency.BARRIER, reporting(work, then)));
         forLongest.release();
     }
 

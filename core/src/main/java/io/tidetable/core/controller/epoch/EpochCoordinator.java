@@ -22,6 +22,7 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.metadata.upgrade.UndatedWatches;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.Problem;
@@ -149,6 +150,7 @@ public final class EpochCoordinator {
         tasks.ticked();
         lastUpdates.ticked();
         freshness.ticked(now, reports.asked());
+        passed(EpochStep.TICKING, state.nextEpoch(), 0);
         ToExecutor.Tick message = input.tick(++tick, now);
         orders.sendToOwners(message, tick);
         for (Peer member : reports.asked()) if (!owners.contains(member)) context.send(member, message);
@@ -208,6 +210,7 @@ public final class EpochCoordinator {
         prepared.clear();
         trial = admitted.isTrial();
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
+        passed(EpochStep.OPENING, epoch.epoch(), input.manifest().events());
         var message = ToExecutor.Opening.of(
                 input.open(epoch, admitted.plan(), time, lastUpdates.opening()),
                 state.layout().owners(),
@@ -280,6 +283,7 @@ public final class EpochCoordinator {
         }
         phase = Phase.COMMITTING;
         preparedNanos = context.now();
+        passed(EpochStep.COMMITTING, epoch.epoch(), 0);
         BitSet touched = new BitSet();
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
         List<Integer> unfinished = prepared.values().stream()
@@ -317,6 +321,7 @@ public final class EpochCoordinator {
     /** Call after each of this controller's proposals has taken effect. */
     public void decided(Proposal proposal) {
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
+        passed(EpochStep.DECIDED, epoch.epoch(), 0);
         boolean spilled =
                 prepared.values().stream().anyMatch(report -> report.shuffled().spilledBytes() > 0);
         time.committed(early, spilled && context.now() - openNanos > state.intervalNanos());
@@ -347,6 +352,10 @@ public final class EpochCoordinator {
                 millis(openNanos - tickNanos),
                 millis(preparedNanos - openNanos),
                 millis(context.now() - preparedNanos)));
+    }
+
+    private void passed(EpochStep step, long number, long amount) {
+        context.ports().host().passed(step, number, amount);
     }
 
     private static int millis(long nanos) {

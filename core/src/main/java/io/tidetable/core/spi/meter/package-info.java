@@ -1,2 +1,2 @@
-/** What a node measures outside the protocol, for the status. */
+/** What a node measures outside the protocol, for the status and for traces. */
 package io.tidetable.core.spi.meter;
