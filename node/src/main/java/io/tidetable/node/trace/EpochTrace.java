@@ -14,8 +14,8 @@ public interface EpochTrace extends AutoCloseable {
     static EpochTrace ofThisProcess(String node) {
         String folder = System.getProperty(FOLDER_PROPERTY);
         if (folder == null) return NONE;
-        return new TraceFile(
-                Path.of(folder, "%s.%d.trace".formatted(node, ProcessHandle.current().pid())));
+        return new TraceFile(Path.of(
+                folder, "%s.%d.trace".formatted(node, ProcessHandle.current().pid())));
     }
 
     /** On the protocol thread. */
