@@ -71,7 +71,7 @@ class RollingUpgrade:
     def _roll(self, nodes: list[local.Node], build: Commands) -> None:
         for node in nodes:
             self._note("planned restart", [node])
-            node.process.terminate()
+            node.process.send_signal(signal.SIGUSR1)
             self._expect(f"{node.name} stops by itself", node.process.wait(STOP_LIMIT) == 0)
             self._start([node], build)
 

@@ -30,10 +30,14 @@ final class Handover {
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
-    /** Returns when no partition needs the node to be up and it does not lead, when the cluster cannot take its partitions, or at the deadline. */
-    void run() throws InterruptedException {
-        LOG.info("handing partitions over");
-        Reply reply = ask(new AdminRequest.HandOver(0, id));
+    /**
+     * Returns when no partition needs the node and it does not lead, when the cluster cannot take its partitions, or at the deadline.
+     *
+     * @param returning whether the node comes back with its disk. Otherwise a partition needs it until others have whole copies.
+     */
+    void run(boolean returning) throws InterruptedException {
+        LOG.info(returning ? "handing partitions over for a restart, and keeping the copies" : "handing partitions over");
+        Reply reply = ask(new AdminRequest.HandOver(0, id, returning));
         boolean moving = reply instanceof Reply.Done;
         long patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();
         while (moving) {

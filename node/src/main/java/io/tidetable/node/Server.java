@@ -189,16 +189,21 @@ public final class Server {
         stopped.join();
     }
 
-    /** Hands this node's partitions over, for at most that long, and then makes {@link #run} return. */
+    /** Hands this node's partitions and copies over, for at most that long, and then makes {@link #run} return. */
     public void stop(Duration handover) throws InterruptedException {
+        stop(handover, false);
+    }
+
+    /** @param returning whether an operator has declared that the node comes back with its disk, which then keeps its copies */
+    public void stop(Duration handover, boolean returning) throws InterruptedException {
         stopping = true;
         long noticeEndsNanos = System.nanoTime() + Math.min(handover.toNanos(), STOP_NOTICE.toNanos());
-        CompletableFuture<?> children = playing.map(ProcessRole::beginStop)
+        CompletableFuture<?> children = playing.map(role -> role.beginStop(returning))
                 .orElse(CompletableFuture.completedFuture(null))
                 .completeOnTimeout(null, handover.toNanos(), TimeUnit.NANOSECONDS);
         Optional<Incarnation> serving = current().filter(Incarnation::ready);
         if (serving.isPresent() && handover.isPositive())
-            new Handover(config.id(), serving.get()::handle, handover).run();
+            new Handover(config.id(), serving.get()::handle, handover).run(returning);
         children.join();
         if (serving.isPresent() && parentage instanceof Parentage.Node)
             TimeUnit.NANOSECONDS.sleep(noticeEndsNanos - System.nanoTime());

@@ -8,6 +8,7 @@ import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Status;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,7 +102,7 @@ class PlannedRestartTest extends Script {
                         status().nodes().stream().anyMatch(node -> node.id().equals(server.name) && !node.voter()))
                 .findFirst()
                 .orElseThrow();
-        answer(stopping, new AdminRequest.HandOver(0, stopping.name));
+        answer(stopping, new AdminRequest.HandOver(0, stopping.name, true));
         var peer = state.member(stopping.name).peer();
         within(5, () -> !state.holdsUpStop(peer));
 
@@ -112,8 +113,32 @@ class PlannedRestartTest extends Script {
                 .matches(node -> !node.holdsCopies() && node.state().equals("draining"));
     }
 
-    private void stop() {
+    @Test
+    void aNodeThatIsNotDeclaredToReturnLeavesNothingNeededOnItsDisk() {
+        Reply.Row before = (Reply.Row) read(ACCOUNT, state.committed());
+        List<String> holders = state.placement(partition(ACCOUNT)).inSync();
         answer(stopping, new AdminRequest.HandOver(0, stopping.name));
+        trial.await(() -> mayStop(status()) ? "" : "it is still needed");
+
+        for (String holder : holders) world.serverAt(holder).swapDrive(new Drive(world.dice, world.setup.blockBytes(), _ -> {}));
+        world.timeline.runFor(2 * SECOND);
+        holders.forEach(holder -> world.serverAt(holder).start());
+        trial.awaitWhole();
+
+        assertThat(read(ACCOUNT, state.committed()))
+                .usingRecursiveComparison()
+                .ignoringFields("epoch", "stale")
+                .isEqualTo(before);
+    }
+
+    /** As the node's process judges it. */
+    private boolean mayStop(Status status) {
+        return !status.controller().equals(stopping.name)
+                && status.nodes().stream().anyMatch(node -> node.id().equals(stopping.name) && !node.holdsCopies());
+    }
+
+    private void stop() {
+        answer(stopping, new AdminRequest.HandOver(0, stopping.name, true));
         var peer = state.member(stopping.name).peer();
         within(5, () -> !state.holdsUpStop(peer) && !state.controller().equals(peer));
         stopping.kill();

@@ -19,9 +19,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each node in turn hands over as it does at SIGTERM, stops, and starts again, under load. */
+/** Each node in turn hands over as it does at SIGTERM or SIGUSR1, stops, and starts again, under load. */
 class RollingRestartTest extends Script {
     private final NavigableSet<Long> opened = new TreeSet<>();
     private final Set<Long> committed = new HashSet<>();
@@ -36,8 +36,8 @@ class RollingRestartTest extends Script {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void noEpochIsAbortedAndNoReadIsStale(boolean waitsForStatus) {
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void noEpochIsAbortedAndNoReadIsStale(boolean waitsForStatus, boolean returning) {
         try (trial) {
             serve();
             world.timeline.every(50 * MILLI, this::produce);
@@ -48,7 +48,7 @@ class RollingRestartTest extends Script {
             world.timeline.every(20 * MILLI, () -> reads.add(ask(owner(partition(ACCOUNT)), read)));
 
             for (Server node : world.servers) {
-                restart(node);
+                restart(node, returning);
                 if (waitsForStatus) awaitReadyForRestart();
                 else {
                     world.timeline.runFor(5 * SECOND);
@@ -160,8 +160,8 @@ class RollingRestartTest extends Script {
         assertThat(state.committed()).isGreaterThan(before);
     }
 
-    private void restart(Server node) {
-        answer(node, new AdminRequest.HandOver(0, node.name));
+    private void restart(Server node, boolean returning) {
+        answer(node, new AdminRequest.HandOver(0, node.name, returning));
         within(30, () -> !state.placed(node.name) && !state.controller().name().equals(node.name));
         world.timeline.runFor(100 * MILLI);
         untilSent(ToExecutor.Opening.class, () -> {});

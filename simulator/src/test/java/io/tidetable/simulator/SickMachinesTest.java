@@ -9,6 +9,7 @@ import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.simulator.fault.Sickness;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -114,6 +115,38 @@ class SickMachinesTest extends SettlingScript {
         long firstNanos = nanosUntilItReturns();
         crash();
         assertThat(nanosUntilItReturns()).isGreaterThan(firstNanos * 3 / 2);
+    }
+
+    @Test
+    void aSilenceDoesNotDoubleTheSentenceForPauses() {
+        node.setPaused(true);
+        within(2, () -> state.nodes().fenced().contains(node.name));
+        node.setPaused(false);
+        nanosUntilItReturns();
+
+        pauseUntilFenced();
+
+        world.timeline.runFor(50 * SECOND);
+        assertThat(state.nodes().fenced()).containsExactly(node.name);
+        within(15, () -> state.nodes().fenced().isEmpty());
+    }
+
+    @Test
+    void aNodeThatPausesJustAfterARestartIsKeptOutBriefly() {
+        answer(node, new AdminRequest.HandOver(0, node.name, true));
+        within(10, () -> !state.holdsUpStop(state.member(node.name).peer()));
+        crash();
+
+        pauseUntilFenced();
+
+        assertThat(nanosUntilItReturns()).isLessThan(15 * SECOND);
+    }
+
+    private void pauseUntilFenced() {
+        node.handicaps.stalledNanos = 300 * MILLI;
+        within(15, () -> state.nodes().fenced().contains(node.name));
+        assertThat(status().problems()).anyMatch(line -> line.contains("it keeps pausing"));
+        node.handicaps.stalledNanos = 0;
     }
 
     @Test

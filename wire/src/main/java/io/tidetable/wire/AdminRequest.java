@@ -35,9 +35,17 @@ public sealed interface AdminRequest extends Request.ForController {
     @Tag(0x71e9)
     record DropTable(long id, String table, boolean onlyCheck) implements AdminRequest {}
 
-    /** Drains a node until it next restarts. A node asks for this before it stops. */
+    /**
+     * Drains a node until it next restarts. A node asks for this before it stops.
+     *
+     * @param returning whether an operator has declared that the node comes back with its disk, so that its copies need not move
+     */
     @Tag(0x0603)
-    record HandOver(long id, String node) implements AdminRequest {}
+    record HandOver(long id, String node, @Since(Format.V8) boolean returning) implements AdminRequest {
+        public HandOver(long id, String node) {
+            this(id, node, false);
+        }
+    }
 
     /** Moves everything off a node and keeps it off, through restarts too, or lets it take partitions again. */
     @Tag(0x89d8)

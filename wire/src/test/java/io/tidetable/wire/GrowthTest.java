@@ -85,6 +85,19 @@ class GrowthTest {
         assertThat(codec.decode(codec.encode(sized))).isEqualTo(sized);
     }
 
+    record Mark(long offset, @Since(Format.NEXT) long line) {}
+
+    @Test
+    void aStreamsStateHasANewComponentOnlyOnceItsFormatIsActive() {
+        StoredCodec<Mark> codec = StoredCodec.of(Mark.class);
+        var grown = new Mark(1, 2);
+
+        assertThatThrownBy(() -> codec.encode(grown)).isInstanceOf(NewerFormatException.class);
+        assertThatThrownBy(() -> codec.encode(Format.CURRENT, grown)).isInstanceOf(NewerFormatException.class);
+        assertThat(codec.decode(codec.encode(Format.NEXT, grown))).isEqualTo(grown);
+        assertThat(codec.encode(Format.NEXT, new Mark(1, 0))).startsWith(0xff, Format.OLDEST_CLIENT.number());
+    }
+
     @Test
     void aNodesOwnRecordIsInTheCurrentFormat() {
         assertThat(NodeCodec.of(After.class).encode(Format.CURRENT, AFTER)[1])

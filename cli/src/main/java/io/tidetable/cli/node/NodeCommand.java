@@ -1,6 +1,7 @@
 package io.tidetable.cli.node;
 
 import io.tidetable.node.Server;
+import io.tidetable.node.jobs.RestartSignal;
 import io.tidetable.node.memory.OutOfMemoryExit;
 import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -25,6 +27,7 @@ import picocli.CommandLine.Spec;
         abbreviateSynopsis = true,
         description = {
             "Runs one node in the foreground. A new cluster's nodes wait for 'tidetable found'.",
+            "SIGTERM stops it once other nodes have its partitions and copies. SIGUSR1 stops it for a restart: its disk keeps the copies.",
             "Each flag is also a key of the settings file (memory-limit = 8GiB) and a variable (TIDETABLE_NODE_MEMORY_LIMIT)."
                     + " Flags override variables, which override the file."
         })
@@ -53,7 +56,12 @@ public final class NodeCommand implements Callable<Integer> {
     static int serve(Server server, Duration handover) throws IOException {
         endOnErrorsOfTheJvm();
         CountDownLatch closed = new CountDownLatch(1);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handover, closed)));
+        AtomicBoolean returning = new AtomicBoolean();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handover, returning.get(), closed)));
+        RestartSignal.handle(() -> {
+            returning.set(true);
+            Runtime.getRuntime().exit(0);
+        });
         try {
             server.run();
         } finally {
@@ -63,10 +71,10 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** A stop that was asked for is a success, though Java would exit with the signal's number. */
-    private static void stop(Server server, Duration handover, CountDownLatch closed) {
+    private static void stop(Server server, Duration handover, boolean returning, CountDownLatch closed) {
         if (closed.getCount() == 0) return;
         try {
-            server.stop(handover);
+            server.stop(handover, returning);
             Runtime.getRuntime().halt(closed.await(CLOSE_SECONDS, TimeUnit.SECONDS) ? 0 : 1);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

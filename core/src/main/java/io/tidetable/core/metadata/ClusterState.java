@@ -329,6 +329,12 @@ public final class ClusterState implements ControlLog.Machine {
         return false;
     }
 
+    /** Whether a node that restarts as planned is to get its place in the partition's replica set back. */
+    public boolean awaitsRestart(int partition) {
+        for (TemporaryReplica claim : claims(partition)) if (nodes.restarts(claim.absentee())) return true;
+        return false;
+    }
+
     /** The partitions that may have temporary replicas. */
     public Set<Integer> withTemporaryReplicas() {
         return partitions.temporaryReplicas.partitions();
@@ -352,7 +358,7 @@ public final class ClusterState implements ControlLog.Machine {
         return copies < ReplicaSet.SIZE;
     }
 
-    /** Whether a member that is stopping must wait: it has a place in a replica set, or its disk is needed for a repair. */
+    /** Whether a member that restarts as planned must wait: it has a place in a replica set, or its disk is needed for a repair. */
     public boolean holdsUpStop(Peer member) {
         for (int partition = 0; partition < partitions(); partition++) {
             Placement placement = placement(partition);

@@ -24,6 +24,9 @@ final class CheckpointPace {
     /** A repair keeps to the one pace that ends it in this time. */
     private static final double REPAIR_SECONDS = 60;
 
+    /** The same, while a node that is stopping waits for the repair. It does not wait long. */
+    private static final double HANDOVER_SECONDS = 10;
+
     /** A recovery and its backlog go first for this many stall limits. Then a stuck partition or overload holds nothing back. */
     private static final int GIVE_WAY_STALLS = 4;
 
@@ -82,7 +85,8 @@ final class CheckpointPace {
         Engine engine = context.ports().engine();
         long meanBytes = (engine.memoryBytes() + engine.coldRows().usage().bytes())
                 / (serving.size() + replicas.standbys().size());
-        double needed = unrepaired * meanBytes / REPAIR_SECONDS / tuning.bulkBytesPerSecond();
+        boolean awaited = state.members().stream().anyMatch(member -> state.nodes().stopping(member.name()));
+        double needed = unrepaired * meanBytes / (awaited ? HANDOVER_SECONDS : REPAIR_SECONDS) / tuning.bulkBytesPerSecond();
         forRepair = Math.clamp(Math.max(forRepair, needed), MIN_REPAIR_PACE, 1);
     }
 

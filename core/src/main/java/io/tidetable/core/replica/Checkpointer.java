@@ -203,13 +203,14 @@ public final class Checkpointer {
     private void start(Replica replica) {
         int partition = replica.partition();
         Placement placement = state.placement(partition);
+        // A base would outdate the disk of a node that is restarting, which would then need a whole copy.
         boolean base = replica.deltaFrom == 0
                 || replica.diverged
                 || state.needsRepair(partition)
                 || state.purgeAwaits(partition)
                 || replica.idempotency().needsBase(replica.deltaFrom)
                 || hasShrunk(replica)
-                || replica.debt.wantsBase(usualDelta);
+                || (replica.debt.wantsBase(usualDelta) && !state.awaitsRestart(partition));
         long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
         boolean partial = replica.head > state.wholeEpoch();
         // Read at a partial epoch, it would lack rows that readers of the last whole one still see.

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -60,10 +61,10 @@ final class Child {
         return trouble;
     }
 
-    /** Has the process hand its partitions over and end, or kills it. No other is started. */
-    synchronized CompletableFuture<Void> end(boolean gently) {
+    /** Sends the process a signal that ends it. No other is started. */
+    synchronized CompletableFuture<Void> end(Consumer<ProcessHandle> signal) {
         unwanted.countDown();
-        running.ifPresent(gently ? ProcessHandle::destroy : ProcessHandle::destroyForcibly);
+        running.ifPresent(signal);
         return ended;
     }
 

@@ -106,7 +106,7 @@ public final class ChildRole implements ProcessRole {
     }
 
     @Override
-    public CompletableFuture<?> beginStop() {
+    public CompletableFuture<?> beginStop(boolean returning) {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -74,16 +75,16 @@ final class Children implements AutoCloseable {
     }
 
     /** See {@link Child#end}. */
-    synchronized CompletableFuture<Void> endAll(boolean gently) {
+    synchronized CompletableFuture<Void> endAll(Consumer<ProcessHandle> signal) {
         stopping = true;
         return CompletableFuture.allOf(
-                byNumber.values().stream().map(child -> child.end(gently)).toArray(CompletableFuture<?>[]::new));
+                byNumber.values().stream().map(child -> child.end(signal)).toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
     public void close() {
         thread.shutdownNow();
-        endAll(false).join();
+        endAll(ProcessHandle::destroyForcibly).join();
     }
 
     private void review() {
@@ -106,7 +107,7 @@ final class Children implements AutoCloseable {
         JobFolders folders = JobFolders.of(node.folder(), outline.cluster());
         byNumber.forEach((number, child) -> {
             if (!directory.wasRemoved(number)) return;
-            child.end(false).join();
+            child.end(ProcessHandle::destroyForcibly).join();
             byNumber.remove(number);
         });
         node.memory().limitTo(share.memoryBytes() - directory.memoryBytes());

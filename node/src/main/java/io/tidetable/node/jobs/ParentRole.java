@@ -102,9 +102,9 @@ public final class ParentRole implements ProcessRole {
     public void leftRunning(CompletableFuture<?> idle) {}
 
     @Override
-    public CompletableFuture<?> beginStop() {
+    public CompletableFuture<?> beginStop(boolean returning) {
         guard.close();
-        return children.endAll(true);
+        return children.endAll(returning ? RestartSignal::send : ProcessHandle::destroy);
     }
 
     @Override

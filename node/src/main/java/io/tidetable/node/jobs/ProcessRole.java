@@ -33,8 +33,8 @@ public sealed interface ProcessRole extends AutoCloseable permits ParentRole, Ch
     /** An incarnation has ended, and the job's code still runs on one of its workers until that future completes. */
     void leftRunning(CompletableFuture<?> idle);
 
-    /** This process has been told to stop. The result completes when it may do so. */
-    CompletableFuture<?> beginStop();
+    /** This process has been told to stop, perhaps for a restart. The result completes when it may do so. */
+    CompletableFuture<?> beginStop(boolean returning);
 
     @Override
     void close();

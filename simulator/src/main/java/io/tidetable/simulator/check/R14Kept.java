@@ -2,6 +2,7 @@ package io.tidetable.simulator.check;
 
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.TemporaryReplica;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.simulator.time.Timeline;
@@ -12,9 +13,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
-/** While temporary replicas spare a partition its repair, its history would outlive the loss of any two disks. */
+/** While temporary replicas spare a partition its repair, its history would outlive the loss of any two disks. The disk of a node that restarts is among them. */
 public final class R14Kept implements Invariant {
     private final World world;
     private final ClusterState state;
@@ -27,17 +29,20 @@ public final class R14Kept implements Invariant {
 
     private void check() {
         for (int partition = 0; partition < state.partitions(); partition++) {
-            List<TemporaryReplica> temporaryReplicas = state.temporaryReplicas(partition);
-            if (temporaryReplicas.isEmpty()
-                    || !state.settled(partition)
-                    || state.needsRepair(partition)
-                    || state.claims(partition).size() > temporaryReplicas.size()
-                    || !allDisksShow()) continue;
-            world.trace.count("looks at the copies of a node that is fenced", 1);
+            List<TemporaryReplica> claims = state.claims(partition);
+            if (claims.isEmpty() || !state.settled(partition) || state.needsRepair(partition) || !allDisksShow()) continue;
+            List<Peer> restarted = claims.stream().map(TemporaryReplica::absentee).filter(absentee -> !state.isMember(absentee)).toList();
+            // A disk that is harmed while its node is away is one of the two losses.
+            if (restarted.stream().anyMatch(peer -> diskOf(peer).isEmpty())) continue;
+            world.trace.count(restarted.isEmpty() ? "looks at the copies of a node that is fenced" : "looks at the copies of a node that restarts", 1);
             require(
-                    outlivesAnyTwo(partition),
-                    () -> "some history is on fewer than three disks, with " + temporaryReplicas);
+                    outlivesAnyTwo(partition, restarted),
+                    () -> "some history is on fewer than three disks, with " + claims);
         }
+    }
+
+    private Optional<ChunkStore> diskOf(Peer peer) {
+        return world.serverAt(peer.address()).diskOf(peer);
     }
 
     /** A node that is down, or has just restarted on a harmed disk, has a copy that the control log may still count on. */
@@ -48,12 +53,15 @@ public final class R14Kept implements Invariant {
         });
     }
 
-    private boolean outlivesAnyTwo(int partition) {
+    private boolean outlivesAnyTwo(int partition, List<Peer> restarted) {
         List<List<ChunkStore.Held>> disks = new ArrayList<>();
         for (Server server : world.servers) {
             Incarnation incarnation = server.incarnation();
             if (incarnation != null) disks.add(incarnation.chunks().inventory(partition));
         }
+        for (Peer peer : restarted)
+            if (world.serverAt(peer.address()).incarnation() == null)
+                disks.add(diskOf(peer).orElseThrow().inventory(partition));
         disks.removeIf(List::isEmpty);
         for (int first = 0; first < disks.size(); first++) {
             for (int second = 0; second <= first; second++) {

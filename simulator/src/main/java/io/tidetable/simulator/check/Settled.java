@@ -40,7 +40,6 @@ public final class Settled {
                                 || problem.contains("damage was found")
                                 || (calendarsWereStepped && problem.contains("ahead of the nodes' clocks"))
                                 || (problem.contains("its disk has failed") && Mount.namesInjected(problem))
-                                || problem.contains("of its usual work")
                                 || problem.startsWith("note: the event time"));
     }
 

@@ -71,6 +71,11 @@ public final class Operator {
         connections.call(node, id -> new AdminRequest.HandOver(id, node.name), _ -> {});
     }
 
+    /** As at SIGUSR1. */
+    public void handOverForRestart(Server node) {
+        connections.call(node, id -> new AdminRequest.HandOver(id, node.name, true), _ -> {});
+    }
+
     public void retire(Server node) {
         connections.call(clients.anyServer(), id -> new AdminRequest.Retire(id, node.name), _ -> {});
     }

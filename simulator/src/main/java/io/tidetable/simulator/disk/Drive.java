@@ -34,6 +34,7 @@ public final class Drive {
     private boolean full;
     private boolean isCopy;
     private int syncsToFail;
+    private int damages;
     private String failingFiles = "";
 
     /** @param watcher sees bytes at the moment from which no power cut can take them */
@@ -104,6 +105,7 @@ public final class Drive {
     /** Flips a bit in one file, cuts it short or removes it. The power must be off. */
     public String damage() {
         if (folder.isEmpty()) return "nothing";
+        damages++;
         var file = dice.pick(List.copyOf(folder.entrySet()));
         String name = file.getKey();
         return switch (dice.between(0, 3)) {
@@ -121,6 +123,11 @@ public final class Drive {
                 yield "flipped a bit in " + name;
             }
         };
+    }
+
+    /** How often {@link #damage} has harmed it. */
+    public int damages() {
+        return damages;
     }
 
     /** Whether bits have flipped behind a running node's back. */

@@ -43,10 +43,10 @@ public final class Upgrades {
                 new Fault("rolling upgrade", this::roll));
     }
 
-    /** As at SIGTERM, with a short handover-limit. It stays away until the fault ends. */
+    /** As at SIGUSR1, with a short handover-limit. It stays away until the fault ends. */
     private Runnable restart(Server victim, long nanos) {
         boolean[] over = {false};
-        operator.handOver(victim);
+        operator.handOverForRestart(victim);
         world.timeline.after(nanos * 2 / 3, () -> {
             if (!over[0]) victim.kill();
         });

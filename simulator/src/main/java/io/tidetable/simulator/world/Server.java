@@ -5,6 +5,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.disk.Mount;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,13 @@ public final class Server {
     final MachineStopwatch stopwatch;
     public final long clockOffsetNanos;
     private final List<Runnable> sleepers = new ArrayList<>();
+
+    /** The incarnations whose files are on the drive as they left them. */
+    private final Set<Peer> unharmed = new HashSet<>();
+
     private Drive drive;
+    private int damagesSeen;
+    private @Nullable ChunkStore lastChunks;
     private @Nullable ControlMember member;
     private @Nullable Incarnation incarnation;
     private boolean powered = true;
@@ -154,6 +162,12 @@ public final class Server {
         return drive;
     }
 
+    /** What is on the disk that this incarnation had, whether the node runs or not. Empty if that disk has been swapped or harmed. */
+    public Optional<ChunkStore> diskOf(Peer peer) {
+        boolean same = unharmed.contains(peer) && drive.damages() == damagesSeen && !drive.rotten();
+        return same ? Optional.ofNullable(lastChunks) : Optional.empty();
+    }
+
     /** Why the node stopped itself for an operator; empty if it has not. */
     public String haltedFor() {
         return haltedFor;
@@ -184,6 +198,7 @@ public final class Server {
     public void swapDrive(Drive other) {
         cutPower();
         drive = other;
+        unharmed.clear();
     }
 
     public void setPaused(boolean paused) {
@@ -260,6 +275,10 @@ public final class Server {
         }
         try {
             incarnation = new Incarnation(this, process);
+            if (drive.damages() != damagesSeen) unharmed.clear();
+            damagesSeen = drive.damages();
+            unharmed.add(incarnation.peer);
+            lastChunks = incarnation.chunks();
         } catch (java.io.UncheckedIOException e) {
             if (!Mount.injected(e)) throw e;
             restart("its disk did not open");

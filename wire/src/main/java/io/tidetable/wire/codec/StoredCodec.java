@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.Set;
 
 /**
  * The binary form of a record that outlives the release which wrote it. It is read in the format that it names.
@@ -19,14 +18,15 @@ import java.util.Set;
 public final class StoredCodec<T> {
     private static final byte NUMBERED = (byte) 0xff;
     private static final int HEAD_BYTES = 2;
-    private static final Set<Format> WRITTEN = EnumSet.range(Format.OLDEST_CLIENT, Format.CURRENT);
 
     private final Class<T> type;
     private final Codecs<T> codecs;
+    private final Codecs<T> exact;
 
     private StoredCodec(Class<T> type) {
         this.type = type;
         codecs = Codecs.lossy(type);
+        exact = Codecs.exact(type);
     }
 
     /**
@@ -54,9 +54,20 @@ public final class StoredCodec<T> {
         return bytes;
     }
 
+    /**
+     * For a writer that does not know the cluster's active format. Nodes of the previous release may still have to read the bytes.
+     *
+     * @throws NewerFormatException if the value needs a format after {@link Format#OLDEST_PEER}
+     */
     public byte[] encode(T value) {
-        Format format = oldestHolding(value);
-        return encode(format, codecs.in(format), value);
+        return encode(Format.OLDEST_PEER, value);
+    }
+
+    /** @throws NewerFormatException if the cluster's active format cannot hold the value */
+    public byte[] encode(Format active, T value) {
+        for (Format format : EnumSet.range(Format.OLDEST_CLIENT, active))
+            if (format != active && holds(format, value)) return encode(format, codecs.in(format), value);
+        return encode(active, exact.in(active), value);
     }
 
     static <T> byte[] encode(Format format, Codec<T> codec, T value) {
@@ -65,18 +76,13 @@ public final class StoredCodec<T> {
         return out.array();
     }
 
-    private Format oldestHolding(T value) {
-        for (Format format : WRITTEN) if (format == Format.CURRENT || holds(format, value)) return format;
-        return Format.CURRENT;
-    }
-
     /** Whether that form leaves no component out, or only ones that have their zero values. */
     private boolean holds(Format format, T value) {
         Codec<T> older = codecs.in(format);
-        Codec<T> current = codecs.in(Format.CURRENT);
+        Codec<T> whole = codecs.in(Format.NEXT);
         return codecs.objection(format, value).isEmpty()
-                && (older.size(value) == current.size(value)
-                        || Arrays.equals(current.encode(older.decode(older.encode(value))), current.encode(value)));
+                && (older.size(value) == whole.size(value)
+                        || Arrays.equals(whole.encode(older.decode(older.encode(value))), whole.encode(value)));
     }
 
     /** @throws MalformedException if the bytes are not a {@code T}, or a later release wrote them */

@@ -75,6 +75,9 @@ public final class Fencing {
     /** Since when each has lacked the job while enough other nodes had it. */
     private final Map<Peer, Long> lackingSinceNanos = new HashMap<>();
 
+    /** When each node was last seen to be on its way back from a restart. */
+    private final Map<String, Long> returningNanos = new HashMap<>();
+
     public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector, Probation probation) {
         this.probation = probation;
         this.context = context;
@@ -101,6 +104,8 @@ public final class Fencing {
         Set<Peer> out = new HashSet<>(leaving);
         if (state.layout().settled()) settledNanos = context.now();
         lackingSinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
+        for (Peer absentee : state.nodes().awaited()) returningNanos.put(absentee.name(), context.now());
+        returningNanos.values().removeIf(nanos -> context.now() - nanos > REPLACE_STALLS * stallNanos);
         for (Member member : state.members()) {
             Peer peer = member.peer();
             if (leaving.contains(peer)) continue;
@@ -155,9 +160,11 @@ public final class Fencing {
         if (!canDoWithout(peer, out) || (signal == HealthSignal.SILENCE && holdsLastTail(peer, out)))
             return removeIfDue(peer, score, neededForTail(peer) && !tracker.inDoubt(peer));
         // A node that is short of processor time looks well once it has no work, so it waits long.
+        // But a process that has just restarted is short of it only until its code is compiled.
+        boolean waitsLong = ofProcessor && !returningNanos.containsKey(peer.name());
         // One silence may be a false alarm, which must cost little.
         if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3, score.reason());
-        else begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS, score.reason());
+        else begin(peer.name(), waitsLong ? REPLACE_STALLS : PROBATION_STALLS, score.reason());
         return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
     }
 

@@ -25,7 +25,10 @@ public final class Probation {
     /** @param firstNanos how long a first sentence lasts */
     void begin(String node, long firstNanos, String reason, long now) {
         Sentence last = sentences.get(node);
-        boolean again = last != null && now - last.untilNanos < firstNanos << MAX_DOUBLINGS;
+        // A slight offence, such as one silence, does not double the sentence for a grave one.
+        boolean again = last != null
+                && now - last.untilNanos < firstNanos << MAX_DOUBLINGS
+                && last.untilNanos - last.fromNanos >= firstNanos;
         int doublings = last != null && again ? Math.min(last.doublings + 1, MAX_DOUBLINGS) : 0;
         sentences.put(node, new Sentence(now, now + (firstNanos << doublings), doublings, reason));
         changes++;

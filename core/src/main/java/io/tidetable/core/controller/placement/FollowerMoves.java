@@ -29,7 +29,7 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
                 MIN_FROM_STOPPING, places * state.partitions() / state.members().size() / 3);
     }
 
-    /** Temporary replicas take the places of a node that is stopping, so nothing is copied. */
+    /** A node that is stopping cannot wait for repairs. If it is to return, temporary replicas take its places, and nothing is copied. */
     private void leaveStoppingNodes(Map<Integer, Decision> moves) {
         List<String> stopping = state.members().stream()
                 .map(Member::name)

@@ -52,7 +52,7 @@ public sealed interface Decision {
     @Since(Format.V8)
     record Restart(Peer peer, boolean expected) implements Decision {}
 
-    /** What releases up to 0.8.0 decided in place of a {@link Restart}. */
+    /** Drains the node's present incarnation, which is about to stop and may never come back. Its history is copied to others. */
     @Tag(0x89d8)
     record Drain(String node, boolean draining) implements Decision {}
 
