@@ -107,7 +107,7 @@ class Weather:
                 break
             self.redis.avoid(node)
             touch = self.touch(node, 0)
-            self.cluster.end([node], signal.SIGTERM)
+            self.cluster.end([node], signal.SIGUSR1)
             touch["seconds"] = now() - touch["at"]
             self.cluster.launch(node)
             self.notes.append(f"{node} stopped in {touch['seconds']:.1f} s, ready {self.cluster.await_health(120, 'ready_for_restart')} s later")

@@ -26,7 +26,7 @@ class ChildTest {
             assertThat(tries.await(20, TimeUnit.SECONDS)).isTrue();
             assertThat(child.trouble().orElseThrow()).contains("no assignment");
         } finally {
-            child.end(false).join();
+            child.end(ProcessHandle::destroyForcibly).join();
         }
     }
 }

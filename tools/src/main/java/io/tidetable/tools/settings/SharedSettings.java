@@ -118,7 +118,7 @@ public final class SharedSettings {
             names = "--handover-limit",
             paramLabel = "TIME",
             converter = Units.TimeOrZero.class,
-            description = "How long SIGTERM waits for partitions to move; 0s stops at once.")
+            description = "How long a stop waits for partitions to move; 0s stops at once.")
     public Duration handoverLimit = Duration.ofSeconds(30);
 
     @Mixin

@@ -90,7 +90,9 @@ final class OwnerMoves {
         int underWay = (int) IntStream.range(0, costs.length)
                 .filter(p -> state.placement(p).hasTransferTarget() && !busy.contains(p))
                 .count();
-        int budget = Math.max(2, costs.length / 64) - underWay;
+        // A node that has just come back lacks its whole share, and gets a third of what it lacks in each round.
+        int lacking = (int) ((1 - spread.getMin() / spread.getAverage()) * costs.length / weights.size());
+        int budget = Math.max(Math.max(2, costs.length / 64), lacking / 3) - underWay;
         // A node that is being stopped does not wait long, and nor should the input for one that is full.
         boolean swaps = standbys && loads.keySet().stream().anyMatch(state.nodes()::stopping);
         int drainBudget =
