@@ -143,10 +143,13 @@ class SickMachinesTest extends SettlingScript {
     }
 
     private void pauseUntilFenced() {
-        node.handicaps.stalledNanos = 300 * MILLI;
-        within(15, () -> state.nodes().fenced().contains(node.name));
+        for (int turn = 0; turn < 30 && state.nodes().fenced().isEmpty(); turn++) {
+            node.setPaused(true);
+            world.timeline.runFor(100 * MILLI);
+            node.setPaused(false);
+            world.timeline.runFor(400 * MILLI);
+        }
         assertThat(status().problems()).anyMatch(line -> line.contains("it keeps pausing"));
-        node.handicaps.stalledNanos = 0;
     }
 
     @Test

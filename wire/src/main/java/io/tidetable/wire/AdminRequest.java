@@ -107,6 +107,7 @@ public sealed interface AdminRequest extends Request.ForController {
      * @param nodes their addresses
      */
     @Tag(0x6a9f)
+    @Since(Format.V8)
     record StartWithout(long id, long job, List<String> nodes) implements AdminRequest {}
 
     /** Sets or clears {@link JobSpec#PAUSED}. */

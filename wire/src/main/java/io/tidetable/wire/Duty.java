@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -28,16 +30,21 @@ public record Duty(Kind kind, String name) {
                 false,
                 "the dropped copy '%s' would report all rows as new, so tables that the job has derived from its changes would count them twice"),
         /** The changes of a table's saved updates, which a job that hangs has not applied. No catalog lists it. */
+        @Since(Format.V8)
         UPDATES(false, "the changes of saved updates of '%s' would become dead letters if they could look up a copy"),
         /** The reading of a source's field, named {@code SOURCE.FIELD}. No catalog lists it. */
+        @Since(Format.V8)
         FIELD(
                 false,
                 "the values of field '%s' would be ignored (if the field has a new name, declare that by formerly(), or give --renamed %s=NEW)"),
         /** As {@link #FIELD}, if another field is to get the values. It is named {@code SOURCE.OLD=NEW}. */
+        @Since(Format.V8)
         RENAMED(false, "a field would be renamed: %s"),
         /** As {@link #RENAMED}, if events that have only the old field are to be refused. */
+        @Since(Format.V8)
         REPLACED(false, "a field would be replaced: %s"),
         /** Named {@code TABLE.WINDOW}. No catalog lists it. */
+        @Since(Format.V8)
         WINDOW(
                 false,
                 "window '%s' would miss all later events, and its fields would keep their values and no longer fall");

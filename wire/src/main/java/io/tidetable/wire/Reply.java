@@ -27,6 +27,7 @@ public sealed interface Reply {
 
     /** Comes before the answer to the hello of a newer client. From then on, both use the format of that number. It never grows. */
     @Tag(0x5e01)
+    @Since(Format.V8)
     record OlderNode(long id, int format) implements Reply {}
 
     /** The node's monotonic clock. It welcomes a client, or says that an update came too late and was not logged. */

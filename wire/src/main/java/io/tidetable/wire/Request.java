@@ -47,6 +47,7 @@ public sealed interface Request {
      * {@link Reply.Done} after that wait.
      */
     @Tag(0x7c43)
+    @Since(Format.V8)
     record AwaitMembers(long id, long routingVersion, int digest, int waitMillis) implements Request {
         /** @param addresses those of a map's nodes, in its order */
         public static int digest(List<String> addresses) {

@@ -28,6 +28,7 @@ public sealed interface Decision {
 
     /** Raises the active format. No epoch mixes formats, and a node hears of this before any message that follows from it. */
     @Tag(0x5e02)
+    @Since(Format.V8)
     record Finalize(int format) implements Disruptive {}
 
     /** Uses up the next epoch's number. */
@@ -97,6 +98,7 @@ public sealed interface Decision {
 
     /** R14: the owner has copied the partition's history to the members of the term's replica set that lacked it. Void if the term has ended. */
     @Tag(0x31a9)
+    @Since(Format.V8)
     record Copied(int partition, long term) implements Decision {}
 
     /** @param touched a bit for each partition that has lineage for this epoch */
@@ -170,6 +172,7 @@ public sealed interface Decision {
 
     /** Goes before the decision by which a job stops following those outputs, if an erasure watches one of them. */
     @Tag(0x6a17)
+    @Since(Format.V8)
     record EndFeeds(long job, List<String> outputs) implements Decision {}
 
     /** R15: gives the next epoch's number to the replayed state of the partitions whose digests differ. */
