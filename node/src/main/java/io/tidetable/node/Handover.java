@@ -36,7 +36,10 @@ final class Handover {
      * @param returning whether the node comes back with its disk. Otherwise a partition needs it until others have whole copies.
      */
     void run(boolean returning) throws InterruptedException {
-        LOG.info(returning ? "handing partitions over for a restart, and keeping the copies" : "handing partitions over");
+        LOG.info(
+                returning
+                        ? "handing partitions over for a restart, and keeping the copies"
+                        : "handing partitions over");
         Reply reply = ask(new AdminRequest.HandOver(0, id, returning));
         boolean moving = reply instanceof Reply.Done;
         long patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();

@@ -120,7 +120,8 @@ class PlannedRestartTest extends Script {
         answer(stopping, new AdminRequest.HandOver(0, stopping.name));
         trial.await(() -> mayStop(status()) ? "" : "it is still needed");
 
-        for (String holder : holders) world.serverAt(holder).swapDrive(new Drive(world.dice, world.setup.blockBytes(), _ -> {}));
+        for (String holder : holders)
+            world.serverAt(holder).swapDrive(new Drive(world.dice, world.setup.blockBytes(), _ -> {}));
         world.timeline.runFor(2 * SECOND);
         holders.forEach(holder -> world.serverAt(holder).start());
         trial.awaitWhole();

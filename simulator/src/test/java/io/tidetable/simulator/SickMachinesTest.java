@@ -126,9 +126,8 @@ class SickMachinesTest extends SettlingScript {
 
         pauseUntilFenced();
 
-        world.timeline.runFor(50 * SECOND);
-        assertThat(state.nodes().fenced()).containsExactly(node.name);
-        within(15, () -> state.nodes().fenced().isEmpty());
+        assertThat(nanosUntilItReturns() / world.setup.tuning().stallAfter().toNanos())
+                .isBetween(19L, 21L);
     }
 
     @Test
@@ -139,7 +138,8 @@ class SickMachinesTest extends SettlingScript {
 
         pauseUntilFenced();
 
-        assertThat(nanosUntilItReturns()).isLessThan(15 * SECOND);
+        assertThat(nanosUntilItReturns() / world.setup.tuning().stallAfter().toNanos())
+                .isLessThan(6);
     }
 
     private void pauseUntilFenced() {

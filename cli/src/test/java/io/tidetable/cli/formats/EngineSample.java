@@ -79,7 +79,8 @@ final class EngineSample implements Workers {
                 for (EpochRun.Outcome outcome : run.result().outcomes()) {
                     String name = epoch + "-" + outcome.partition();
                     samples.accept("recorded-input-" + name, joined(outcome.inputs()));
-                    var digests = ByteBuffer.allocate(Long.BYTES * outcome.digests().size());
+                    var digests =
+                            ByteBuffer.allocate(Long.BYTES * outcome.digests().size());
                     outcome.digests().forEach(digests::putLong);
                     samples.accept("digests-" + name, digests.array());
                     Rows rows = tasks.get(outcome.partition()).rows();

@@ -59,7 +59,8 @@ class GoldenFormatsTest {
 
         assertThat(golden).isNotEmpty();
         assertThat(lost)
-                .withFailMessage(() -> ADVICE.formatted(format.release(), format, list(lost), list(instead), fileOf(format)))
+                .withFailMessage(
+                        () -> ADVICE.formatted(format.release(), format, list(lost), list(instead), fileOf(format)))
                 .isEmpty();
     }
 

@@ -54,7 +54,8 @@ final class HandWrittenLayouts {
 
     private static final byte[] BODY = "body".getBytes(UTF_8);
 
-    private record Scalars(boolean flag, int small, long large, double real, String text, Map<String, List<Long>> map) {}
+    private record Scalars(
+            boolean flag, int small, long large, double real, String text, Map<String, List<Long>> map) {}
 
     private final List<String> lines = new ArrayList<>();
 
@@ -90,7 +91,8 @@ final class HandWrittenLayouts {
         add("segment-header", ByteBufUtil.getBytes(header));
         header.release();
         var attempts = List.of(new ToExecutor.AttemptId(7, 300), new ToExecutor.AttemptId(8, 2));
-        add("manifest", (byte[]) call("core.message.PackedManifest", "pack", attempts, List.of(new Peer("n1", 7, "a"))));
+        add("manifest", (byte[])
+                call("core.message.PackedManifest", "pack", attempts, List.of(new Peer("n1", 7, "a"))));
     }
 
     private void ofControlLog(Path file) throws IOException, ReflectiveOperationException {
@@ -118,7 +120,8 @@ final class HandWrittenLayouts {
         var threads = new Threads(later, later, later, later, later, later, later, Runnable::run, failure -> {
             throw new AssertionError(failure);
         });
-        try (var storage = Storage.open(FileDisk.lock(folder, DiskIo.BUFFERED), Sizes.DEFAULTS, threads, new DamageLog(), 1)) {
+        try (var storage =
+                Storage.open(FileDisk.lock(folder, DiskIo.BUFFERED), Sizes.DEFAULTS, threads, new DamageLog(), 1)) {
             storage.clusterIdFile().claim(2);
             storage.journal().recover();
             storage.journal().append(record, () -> {});
@@ -126,7 +129,8 @@ final class HandWrittenLayouts {
             while (!tasks.isEmpty()) tasks.remove().run();
         }
         try (Stream<Path> files = Files.list(folder)) {
-            for (Path file : files.sorted().toList()) add("file-" + file.getFileName(), withoutPadding(Files.readAllBytes(file)));
+            for (Path file : files.sorted().toList())
+                add("file-" + file.getFileName(), withoutPadding(Files.readAllBytes(file)));
         }
     }
 

@@ -37,9 +37,7 @@ final class RecordShapes {
     /** Each type for which the product keeps a codec in a field. So a new kind of file or message is found by itself. */
     static List<Class<?>> encodedTypes() {
         return new ClassFileImporter()
-                        .withImportOption(new ImportOption.DoNotIncludeTests())
-                        .importPackages("io.tidetable")
-                        .stream()
+                .withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("io.tidetable").stream()
                         .filter(type -> !type.getPackageName().equals(WITHIN_ONE_NODE))
                         .flatMap(type -> type.getFields().stream())
                         .filter(field -> field.getRawType().getPackageName().equals(Codec.class.getPackageName()))
@@ -93,7 +91,9 @@ final class RecordShapes {
     }
 
     private static Stream<Class<?>> leaves(Class<?> type) {
-        return type.isSealed() ? Arrays.stream(type.getPermittedSubclasses()).flatMap(RecordShapes::leaves) : Stream.of(type);
+        return type.isSealed()
+                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(RecordShapes::leaves)
+                : Stream.of(type);
     }
 
     private boolean holds(AnnotatedElement part) {

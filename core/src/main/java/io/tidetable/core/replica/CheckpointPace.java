@@ -85,8 +85,10 @@ final class CheckpointPace {
         Engine engine = context.ports().engine();
         long meanBytes = (engine.memoryBytes() + engine.coldRows().usage().bytes())
                 / (serving.size() + replicas.standbys().size());
-        boolean awaited = state.members().stream().anyMatch(member -> state.nodes().stopping(member.name()));
-        double needed = unrepaired * meanBytes / (awaited ? HANDOVER_SECONDS : REPAIR_SECONDS) / tuning.bulkBytesPerSecond();
+        boolean awaited =
+                state.members().stream().anyMatch(member -> state.nodes().stopping(member.name()));
+        double needed =
+                unrepaired * meanBytes / (awaited ? HANDOVER_SECONDS : REPAIR_SECONDS) / tuning.bulkBytesPerSecond();
         forRepair = Math.clamp(Math.max(forRepair, needed), MIN_REPAIR_PACE, 1);
     }
 

@@ -30,11 +30,19 @@ public final class R14Kept implements Invariant {
     private void check() {
         for (int partition = 0; partition < state.partitions(); partition++) {
             List<TemporaryReplica> claims = state.claims(partition);
-            if (claims.isEmpty() || !state.settled(partition) || state.needsRepair(partition) || !allDisksShow()) continue;
-            List<Peer> restarted = claims.stream().map(TemporaryReplica::absentee).filter(absentee -> !state.isMember(absentee)).toList();
+            if (claims.isEmpty() || !state.settled(partition) || state.needsRepair(partition) || !allDisksShow())
+                continue;
+            List<Peer> restarted = claims.stream()
+                    .map(TemporaryReplica::absentee)
+                    .filter(absentee -> !state.isMember(absentee))
+                    .toList();
             // A disk that is harmed while its node is away is one of the two losses.
             if (restarted.stream().anyMatch(peer -> diskOf(peer).isEmpty())) continue;
-            world.trace.count(restarted.isEmpty() ? "looks at the copies of a node that is fenced" : "looks at the copies of a node that restarts", 1);
+            world.trace.count(
+                    restarted.isEmpty()
+                            ? "looks at the copies of a node that is fenced"
+                            : "looks at the copies of a node that restarts",
+                    1);
             require(
                     outlivesAnyTwo(partition, restarted),
                     () -> "some history is on fewer than three disks, with " + claims);

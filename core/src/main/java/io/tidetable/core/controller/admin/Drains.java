@@ -34,9 +34,13 @@ final class Drains {
 
     /** A node that stops keeps its vote. Its disk goes on counting as a copy only if an operator has said that it returns. */
     void handOver(AdminCall call, AdminRequest.HandOver handOver) {
-        release(call, handOver.node(), ReplicaSet.SIZE, member -> handOver.returning()
-                ? new Decision.Restart(member.peer(), true)
-                : new Decision.Drain(member.name(), true));
+        release(
+                call,
+                handOver.node(),
+                ReplicaSet.SIZE,
+                member -> handOver.returning()
+                        ? new Decision.Restart(member.peer(), true)
+                        : new Decision.Drain(member.name(), true));
     }
 
     private void release(AdminCall call, String node, int leastOthers, Function<Member, Decision> decision) {

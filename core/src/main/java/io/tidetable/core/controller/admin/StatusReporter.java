@@ -217,7 +217,9 @@ public final class StatusReporter {
             int owned = held[0];
             int inherited = held[1] + held[2];
             boolean holdsCopies = owned + inherited > 0
-                    || (state.nodes().restarts(member.peer()) ? state.holdsUpStop(member.peer()) : state.needsCopyOn(name));
+                    || (state.nodes().restarts(member.peer())
+                            ? state.holdsUpStop(member.peer())
+                            : state.needsCopyOn(name));
             // A node that restarts may stop while its disk is still needed. A drained one may be wiped.
             String condition = member.draining()
                     ? (holdsCopies || state.needsCopyOn(name) || voters.contains(name) ? "draining" : "drained")
