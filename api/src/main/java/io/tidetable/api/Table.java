@@ -14,6 +14,14 @@ public interface Table extends Schema {
     Table rankBy(Field field);
 
     /**
+     * As {@link #rankBy(Field)}, for queries that also test the group for one value, such as a country. The group is a field of any type
+     * but a double or a vector. It may have up to 256 values; queries of further ones may read the whole table.
+     */
+    default Table rankBy(Field field, Field group) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks rankBy within a group");
+    }
+
+    /**
      * Declares a field that keeps the newest strings that were added. Clients read it as a list.
      *
      * @param maxItemBytes the limit of one item, in UTF-8
@@ -49,4 +57,37 @@ public interface Table extends Schema {
      * @param keepFor for how long the changes are held in memory. A follower that falls further behind loads the whole table again.
      */
     Table publish(Duration keepFor, Field... fields);
+
+    /** As {@link #keepHistory(Duration, int, Field...)}, with up to 1,000 changes for each row. */
+    default Table keepHistory(Duration keepFor, Field... fields) {
+        return keepHistory(keepFor, 1000, fields);
+    }
+
+    /**
+     * Keeps each change of these fields for that long in batch time, with its time, its cause and the account that made it. Clients
+     * can list a row's changes, and read the fields as they were at a past time.
+     *
+     * @param mostChanges a row keeps only this many of its newest changes: up to 10,000
+     */
+    default Table keepHistory(Duration keepFor, int mostChanges, Field... fields) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks keepHistory");
+    }
+
+    /**
+     * Lets queries find the rows that have a given value in this string, bytes or integer field, without reading the table. The
+     * index takes in the rows that exist when it is deployed.
+     */
+    default Table index(Field field) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks index");
+    }
+
+    /**
+     * As {@link #changes}, but each row that exists at the deploy comes first, exactly once, as if an import had just made it. So a new
+     * table that is derived from this flow covers all rows.
+     *
+     * @param name tells the flow from the table's others. It starts with the first job that has this name, and goes on in later ones.
+     */
+    default Changes changesWithExistingRows(String name) {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks changesWithExistingRows");
+    }
 }

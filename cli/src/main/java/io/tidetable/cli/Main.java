@@ -1,5 +1,6 @@
 package io.tidetable.cli;
 
+import io.tidetable.cli.data.HistoryCommand;
 import io.tidetable.cli.admin.AcceptClockCommand;
 import io.tidetable.cli.admin.AcceptReplayCommand;
 import io.tidetable.cli.admin.DrainCommand;
@@ -70,6 +71,7 @@ public final class Main {
             StatusCommand.class,
             GetCommand.class,
             WatchCommand.class,
+HistoryCommand.class,
             QueryCommand.class,
             UpdateCommand.class,
             IngestCommand.class,

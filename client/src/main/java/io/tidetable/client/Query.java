@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param order a field's name, with a minus before it for descending order
  * @param chosenFields empty for all of them
  * @param synced whether an ordered answer must show everything acknowledged so far, as an unordered one always does
+ * @param byIndex whether an index must answer it
  */
 public record Query(
         String table,
@@ -23,8 +24,13 @@ public record Query(
         int limit,
         Optional<List<String>> chosenFields,
         long cursor,
-        boolean synced) {
+        boolean synced,
+        boolean byIndex) {
     public static final int DEFAULT_LIMIT = 100;
+
+    public Query(String table, List<Where> where, byte[] keyPrefix, Optional<String> order, int limit, Optional<List<String>> chosenFields, long cursor, boolean synced) {
+        this(table, where, keyPrefix, order, limit, chosenFields, cursor, synced, false);
+    }
 
     public static Query of(String table) {
         return new Query(
@@ -35,7 +41,7 @@ public record Query(
                 DEFAULT_LIMIT,
                 Optional.empty(),
                 Listing.NO_CURSOR,
-                false);
+                false, false);
     }
 
     /** Adds a test that rows must pass, in the form of {@link Where#parse}. */
@@ -52,21 +58,29 @@ public record Query(
                 limit,
                 chosenFields,
                 cursor,
-                synced);
+                synced, byIndex);
+    }
+
+    /**
+     * As {@link #where(String)}, for a test such as {@code "email:ann@example.com"} that the field's index must answer. The query then has one
+     * page, and is one of the session's reads, as a query with an order is. It is refused if the index cannot answer it.
+     */
+    public Query by(String test) {
+        return new Query(table, where, keyPrefix, order, limit, chosenFields, cursor, synced, true).where(test);
     }
 
     public Query keyPrefix(byte[] prefix) {
-        return new Query(table, where, prefix.clone(), order, limit, chosenFields, cursor, synced);
+        return new Query(table, where, prefix.clone(), order, limit, chosenFields, cursor, synced, byIndex);
     }
 
     /** Asks for one page, with the whole table's first rows by {@code "field"} or {@code "-field"}. Ties go by ascending key. */
     public Query orderBy(String field) {
-        return new Query(table, where, keyPrefix, Optional.of(field), limit, chosenFields, cursor, synced);
+        return new Query(table, where, keyPrefix, Optional.of(field), limit, chosenFields, cursor, synced, byIndex);
     }
 
     /** @param rows in a page: 1 to {@link Listing#MOST_ROWS} */
     public Query limit(int rows) {
-        return new Query(table, where, keyPrefix, order, rows, chosenFields, cursor, synced);
+        return new Query(table, where, keyPrefix, order, rows, chosenFields, cursor, synced, byIndex);
     }
 
     public Query fields(String... names) {
@@ -75,16 +89,16 @@ public record Query(
 
     /** The rows get only these chosenFields, in the table's order. */
     public Query fields(List<String> names) {
-        return new Query(table, where, keyPrefix, order, limit, Optional.of(List.copyOf(names)), cursor, synced);
+        return new Query(table, where, keyPrefix, order, limit, Optional.of(List.copyOf(names)), cursor, synced, byIndex);
     }
 
     /** Asks for the page that follows the one with this {@link Listing#cursor}. */
     public Query after(long lastCursor) {
-        return new Query(table, where, keyPrefix, order, limit, chosenFields, lastCursor, synced);
+        return new Query(table, where, keyPrefix, order, limit, chosenFields, lastCursor, synced, byIndex);
     }
 
     /** Makes it {@link #synced}. It then waits for an epoch if the table has updates that have yet to commit. */
     public Query sync() {
-        return new Query(table, where, keyPrefix, order, limit, chosenFields, cursor, true);
+        return new Query(table, where, keyPrefix, order, limit, chosenFields, cursor, true, byIndex);
     }
 }

@@ -53,6 +53,30 @@ public interface Session {
         throw new UnsupportedOperationException("this implementation of Session has no watches");
     }
 
+    /**
+     * The changes of the fields of which the job keeps a history. It is one of this session's reads. Blocks.
+     *
+     * @throws RefusedException INVALID if the table has no history
+     */
+    default History history(RowKey key) {
+        throw new UnsupportedOperationException("this implementation of Session has no histories");
+    }
+
+    /** As {@link #getAsOf(RowKey, long, List)}, with all the kept fields. */
+    default ReadResult getAsOf(RowKey key, long timeMillis) {
+        return getAsOf(key, timeMillis, List.of());
+    }
+
+    /**
+     * Those kept fields as the last epoch up to that batch time left them, or no row if there was none then. The result's epoch is the
+     * present one. Blocks.
+     *
+     * @throws RefusedException INVALID if the history does not reach back to that time, or the time is yet to come
+     */
+    default ReadResult getAsOf(RowKey key, long timeMillis, List<String> fields) {
+        throw new UnsupportedOperationException("this implementation of Session has no histories");
+    }
+
     /** Completes once the update is on three disks or, if it has conditions, has been applied. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
     CompletableFuture<Saved> updateAsync(Update update);
 

@@ -1,5 +1,7 @@
 package io.tidetable.client;
 
+import java.util.Map;
+import io.tidetable.client.internal.derived.FillProgress;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.jobs.Feed;
@@ -43,6 +45,11 @@ public interface Snapshot extends AutoCloseable {
 
     /** The keys of a table's rows in one partition, in the order of {@code Partitioning.rank}. They are fetched as they are needed. */
     Iterator<byte[]> keys(String table, int partition);
+
+    /** For each index or other flow that is still taking in a table's existing rows: the table that counts its progress, and the percentage. */
+    default Map<String, Integer> unfinishedFills() {
+        return FillProgress.unfinished(this);
+    }
 
     /** Where every stream stood. */
     List<Reply.StreamOffset> streams();

@@ -1,5 +1,9 @@
 package io.tidetable.testkit;
 
+import io.tidetable.wire.derived.IndexRows;
+import io.tidetable.wire.kind.TableKind;
+import io.tidetable.client.internal.derived.RowPast;
+import io.tidetable.client.History;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -169,6 +173,40 @@ public final class JobTester implements AutoCloseable {
         return rows;
     }
 
+    /** The changes of a row's kept fields, newest first. An update's account is {@code test}. */
+    public List<History.Change> history(String table, String key) {
+        return past(table, key).history().changes();
+    }
+
+    /** The kept fields at that batch time, unless there was no row then. A time that a cluster would refuse is refused. */
+    public Optional<Row> rowAsOf(String table, String key, long timeMillis) {
+        return Optional.ofNullable(past(table, key).asOf(timeMillis, List.of()).row());
+    }
+
+    private RowPast past(String table, String key) {
+        Schema schema = table(table);
+        return new RowPast(
+                schema,
+                deployed.catalog.derivations().history(table).orElseThrow(() -> RowPast.noneOf(table)),
+                partitions.epoch(),
+                false,
+                lastEpochMillis,
+                rows(table).get(key),
+                rows(new TableKind.History(table).name()).get(key));
+    }
+
+    /** The keys of the rows that the field's index lists for a string, bytes or a number, in order. */
+    public List<String> keysBy(String table, String field, Object value) {
+        if (!deployed.catalog.derivations().isIndexed(table, field))
+            throw new IllegalArgumentException("table '" + table + "' has no index on '" + field + "'");
+        String wanted = value instanceof byte[] bytes ? new String(bytes, StandardCharsets.UTF_8) : value.toString();
+        Row entry = rows(new TableKind.Index(table, field).name()).get(wanted);
+        if (entry == null) return List.of();
+        List<byte[]> keys = IndexRows.keysIn(entry.getBytes(IndexRows.KEYS));
+        if (keys.isEmpty()) throw new IllegalStateException("the value has had more rows than an index lists");
+        return keys.stream().map(key -> new String(key, StandardCharsets.UTF_8)).filter(rows(table)::containsKey).sorted().toList();
+    }
+
     /** The records of an output that are still kept, in the order of their epochs, and one key's in the order made. */
     public List<OutputRecord> output(String output) {
         Catalog catalog = deployed.catalog;
@@ -203,7 +241,7 @@ public final class JobTester implements AutoCloseable {
         if (previous != null) {
             var duties = new DutyChange(previous.duties(), catalog.duties(), dropped)
                     .withCopies(previous, catalog)
-                    .withWindows(previous, catalog)
+                    .withDerived(previous, catalog)
                     .withFields(previous, catalog);
             Optional<String> problem = FieldAnswers.misfit(catalog, dropped)
                     .or(() -> duties.problem(

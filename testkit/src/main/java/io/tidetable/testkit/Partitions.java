@@ -1,5 +1,7 @@
 package io.tidetable.testkit;
 
+import io.tidetable.wire.RowUpdateReader;
+import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.scan.OutputShard;
 import io.tidetable.core.spi.engine.Engine;
@@ -45,7 +47,7 @@ final class Partitions {
     Partitions(Engine engine) {
         this.engine = engine;
         for (int partition = 0; partition < COUNT; partition++)
-            tasks.add(new Program.Task(engine.create(partition), new ArrayList<>()));
+            tasks.add(new Program.Task(engine.create(partition), new Updates()));
     }
 
     void add(int source, byte[] event) {
@@ -192,7 +194,7 @@ final class Partitions {
         List<Long> digests =
                 program.replay(epoch, timeMillis, new Program.Task(rebuilt, lost.updates()), outcome.inputs());
         lost.rows().close();
-        tasks.set(outcome.partition(), new Program.Task(rebuilt, new ArrayList<>()));
+        tasks.set(outcome.partition(), new Program.Task(rebuilt, new Updates()));
         List<String> differing = IntStream.range(0, digests.size())
                 .filter(table -> !digests.get(table).equals(outcome.digests().get(table)))
                 .mapToObj(table -> catalog.tables().get(table).name())
@@ -212,6 +214,31 @@ final class Partitions {
     private static void awaitAnotherMillisecond() {
         long start = System.currentTimeMillis();
         while (System.currentTimeMillis() == start) Thread.onSpinWait();
+    }
+
+    /** A partition's updates for the next epoch, all from one account. */
+    private static final class Updates extends EncodedUpdates {
+        private final List<byte[]> bodies = new ArrayList<>();
+
+        @Override
+        public boolean add(byte[] body) {
+            return bodies.add(body);
+        }
+
+        @Override
+        public RowUpdateReader open(int index, RowUpdateReader reader) {
+            return reader.open(bodies.get(index));
+        }
+
+        @Override
+        public String account(int index) {
+            return "test";
+        }
+
+        @Override
+        public int size() {
+            return bodies.size();
+        }
     }
 
     private static final class ThisThread implements Workers {

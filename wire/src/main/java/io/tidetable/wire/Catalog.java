@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.names.Derivations;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
@@ -224,6 +225,18 @@ public record Catalog(
     /** The fields of that table that a window of any job has written. */
     public List<WindowField> windowFields(String table) {
         return declarations.windowFields().getOrDefault(table, List.of());
+    }
+
+    public Derivations derivations() {
+        return declarations.derivations();
+    }
+
+    /** Whether epochs may have work that no input brings: timers, expiries, or a walk over a table's rows. */
+    public boolean hasOwnWork() {
+        return hasTimers()
+                || rowsMayExpire()
+                || derivations().fills().stream().anyMatch(Derivations.Fill::walks)
+                || tables.stream().anyMatch(table -> TableKind.isAbandoned(table.name()));
     }
 
     public Feeds feeds() {

@@ -47,7 +47,13 @@ public record Duty(Kind kind, String name) {
         @Since(Format.V8)
         WINDOW(
                 false,
-                "window '%s' would miss all later events, and its fields would keep their values and no longer fall");
+                "window '%s' would miss all later events, and its fields would keep their values and no longer fall"),
+        /** Named {@code TABLE.FIELD}. No catalog lists it. */
+        HISTORY(false, "the history of field '%s' would miss all later changes"),
+        /** What the tables behind a flow that starts with the existing rows hold already. It is named {@code TABLE.FLOW}. No catalog lists it. */
+        EXISTING(
+                false,
+                "flow '%s' would give all existing rows to a table that is not new, which counts them twice unless you have emptied it");
 
         private final boolean onlyWithBacklog;
         private final String loss;

@@ -42,6 +42,11 @@ public sealed interface Reply {
     @Tag(0x6a71)
     record Gather(long id, boolean wanted) implements Reply {}
 
+    /** @param catalogVersion that of the job which ran the epoch, or of a later one */
+    @Tag(0x6a9e)
+    @Since(Format.V8)
+    record EpochTime(long id, long timeMillis, int catalogVersion) implements Reply {}
+
     /** @param revealedInNanos for a {@link Request.AwaitEpoch}: for how much longer some node may give pooled reads the epoch before */
     @Tag(0x1ff6)
     record AtEpoch(long id, long epoch, @Since(Format.V6) long revealedInNanos) implements Reply {

@@ -559,4 +559,9 @@ public sealed interface Request {
      */
     @Tag(0x7b10)
     record RunBackupTask(long id, long number, BackupPlace place, BackupTask task) implements Request {}
+
+    /** Asks for the batch time of a recent committed epoch. The answer is a {@link Reply.EpochTime}. */
+    @Tag(0x6a9d)
+    @Since(Format.V8)
+    record GetEpochTime(long id, long epoch) implements Request {}
 }

@@ -158,6 +158,8 @@ public final class RowUpdateReader {
         if (Outputs.isLog(table.name())) throw new MalformedException("only the job can write to an output");
         if (!delete() && TableKind.holdsPanes(table.name()))
             throw new MalformedException("only its window can change a row of '" + table.name() + "'");
+        if (table.kind() instanceof TableKind.Derived derived && !(delete() && derived instanceof TableKind.History))
+            throw new MalformedException("only the cluster can change a row of '" + table.name() + "'");
         List<WindowField> windowed = catalog.windowFields(table.name());
         List<Catalog.Field> fields = table.fields();
         BitSet named = edits > 1 ? new BitSet() : null;

@@ -34,6 +34,9 @@ public final class QueryCommand extends OneTableCommand {
     @Mixin
     private WhereOption where = new WhereOption();
 
+    @Option(names = "--by", paramLabel = "FIELD:VALUE", description = "As --where, but the field's index must answer it.")
+    private @Nullable String by;
+
     @Option(
             names = "--order",
             paramLabel = "[-]FIELD",
@@ -70,6 +73,7 @@ public final class QueryCommand extends OneTableCommand {
     public void run(Tidetable client) throws IOException {
         if (limit != null && limit < 1) throw RefusedException.invalid("--limit must be 1 or more");
         Query query = Query.of(table).where(where.tests()).sync();
+        if (by != null) query = query.by(by);
         if (!fields.isEmpty()) query = query.fields(fields);
         Session session = client.session();
         // System.out would swallow a failed write.
@@ -84,7 +88,7 @@ public final class QueryCommand extends OneTableCommand {
         }
         long left = limit == null ? Long.MAX_VALUE : limit;
         do {
-            Listing page = ask(session, query.limit((int) Math.min(left, Listing.MOST_ROWS)));
+            Listing page = ask(session, query.limit(by != null ? Listing.MOST_ROWS : (int) Math.min(left, Listing.MOST_ROWS)));
             List<Listing.Entry> wanted = page.rows().stream().limit(left).toList();
             write(new Listing(page.epoch(), wanted, page.cursor()), allFields, out);
             left -= wanted.size();

@@ -99,6 +99,11 @@ public final class FlatEntries extends AbstractList<LogEntry> implements RandomA
             }
 
             @Override
+            public String account(int index) {
+                return FlatEntries.this.open(index, new FlatEntry()).account();
+            }
+
+            @Override
             public int load(int first, int count) {
                 return FlatEntries.this.load(first, count);
             }

@@ -137,7 +137,7 @@ public final class FlatEntry {
         return Arrays.equals(bytes, bodyStart, bodyEnd, other, from, to);
     }
 
-    private String account() {
+    public String account() {
         return new String(bytes, accountStart, accountEnd - accountStart, StandardCharsets.UTF_8);
     }
 

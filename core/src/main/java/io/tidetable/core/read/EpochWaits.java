@@ -27,6 +27,15 @@ public final class EpochWaits {
                 () -> caller.reply(new Reply.AtEpoch(request.id(), mark.epoch(), mark.revealedInNanos())));
     }
 
+    public void tellTime(Request.GetEpochTime request, Caller caller) {
+        reads.whenAt(request.epoch(), state.intervalMillis(), request, caller, () -> {
+            View view = reads.view();
+            caller.reply(view.find(request.epoch())
+                    .<Reply>map(epoch -> new Reply.EpochTime(request.id(), epoch.timeMillis(), view.catalog().version()))
+                    .orElseGet(() -> Reads.gone(request.id(), request.epoch())));
+        });
+    }
+
     private boolean reached(Spread.Mark mark, long epoch) {
         if (mark.epoch() >= epoch) return true;
         if (state.wholeEpoch() >= epoch) mark.hurry();

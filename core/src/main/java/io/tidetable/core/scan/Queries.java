@@ -1,5 +1,6 @@
 package io.tidetable.core.scan;
 
+import io.tidetable.wire.TopRows;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.read.Reads;
@@ -131,27 +132,15 @@ public final class Queries {
         Search search = switch (query.order()) {
             case Request.Query.FromRank from ->
                 new PageSearch(query, from.rank(), readers, context.tuning().chunkBytes());
-            case Request.Query.ByField by ->
-                new TopSearch(
-                        readers,
-                        by.order(),
-                        query.limit(),
-                        !query.rows().deadlines()
-                                && isRanked(
-                                        reads.view().catalog(),
-                                        query.rows().table(),
-                                        by.order().field()),
-                        pin.epoch.epoch());
+            case Request.Query.ByField by -> topSearch(query, by.order(), readers, pin);
         };
         new Run(query.id(), query.rows().table(), pin, search, caller).begin(query.limit() != Request.Query.UNLIMITED);
     }
 
-    private static boolean isRanked(Catalog catalog, int number, int field) {
-        Catalog.Table table = catalog.tables().get(number);
-        return catalog.declarations()
-                .ranked()
-                .getOrDefault(table.name(), List.of())
-                .contains(table.fields().get(field).name());
+    private Search topSearch(Request.Query query, TopRows.Order order, List<TableReader> readers, PinnedEpoch pin) {
+        Ranking ranking = Ranking.of(reads.view().catalog(), query.rows(), order.field());
+        if (ranking instanceof Ranking.Within(int group)) readers.forEach(reader -> reader.rankWithin(group));
+        return new TopSearch(readers, order, query.limit(), ranking.spareHints(), pin.epoch.epoch());
     }
 
     /** One for each of the query's partitions, up to the first that this node lacks. */

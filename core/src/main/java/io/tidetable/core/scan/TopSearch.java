@@ -22,8 +22,6 @@ import java.util.Queue;
  * A partition whose hints did not suffice gets new ones, if it needs them, after the answer.
  */
 final class TopSearch implements Search {
-    /** A partition's hints keep this many rows beyond twice its even share of the answer. */
-    private static final int SPARE_HINTS = 16;
 
     private record Candidate(TableReader reader, long highestScore) implements Comparable<Candidate> {
         @Override
@@ -47,13 +45,14 @@ final class TopSearch implements Search {
 
     private boolean begun;
 
-    TopSearch(List<TableReader> readers, TopRows.Order order, int limit, boolean hinted, long epoch) {
+    /** @param spareHints as in {@link Ranking} */
+    TopSearch(List<TableReader> readers, TopRows.Order order, int limit, int spareHints, long epoch) {
         this.readers = readers;
         this.order = order;
-        this.hinted = hinted;
+        hinted = spareHints > 0;
         this.epoch = epoch;
         top = new TopRows(order, limit);
-        hints = SPARE_HINTS + 2 * Math.ceilDiv(limit, readers.size());
+        hints = spareHints + 2 * Math.ceilDiv(limit, readers.size());
     }
 
     @Override

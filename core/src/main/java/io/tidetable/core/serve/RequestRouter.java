@@ -227,7 +227,8 @@ public final class RequestRouter {
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.AwaitEpoch wait -> () -> epochWaits.await(wait, caller);
-            case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get, ownReads::anyPendingIn));
+            case Request.GetEpochTime get -> () -> epochWaits.tellTime(get, caller);
+case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get, ownReads::anyPendingIn));
             case Request.AwaitMembers wait -> () -> memberWaits.await(wait, caller);
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));

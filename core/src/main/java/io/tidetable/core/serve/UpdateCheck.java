@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.core.idempotency.RestoredKeys;
 import io.tidetable.core.ingest.GatedTables;
 import io.tidetable.core.read.Reads;
@@ -40,6 +41,10 @@ record UpdateCheck(Reads reads, GatedTables gated, boolean deletesDropped) imple
                         Refusal.BUSY,
                         "table '" + table
                                 + "' takes no updates until the job's copies have loaded, since its changes look one up");
+                return false;
+            }
+            if (TableKind.of(table) instanceof TableKind.History && !update.caller().isAdmin()) {
+                update.refuse(Refusal.FORBIDDEN, "deleting a row's history needs the admin right");
                 return false;
             }
             if (update.caller().mayRead(table) || !testsTheRow(body, view.catalog())) return true;

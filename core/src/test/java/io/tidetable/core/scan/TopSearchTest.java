@@ -39,7 +39,7 @@ class TopSearchTest {
     }
 
     private TopSearch answered(boolean ranked) {
-        var search = new TopSearch(partitions, new TopRows.Order(0, true), 1, ranked, 1);
+        var search = new TopSearch(partitions, new TopRows.Order(0, true), 1, ranked ? 16 : 0, 1);
         assertThat(search.step()).isTrue();
         assertThat(((Reply.Top) search.reply(0, false, 0)).rows())
                 .extracting(TopRows.Entry::score)

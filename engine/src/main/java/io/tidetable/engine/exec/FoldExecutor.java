@@ -1,5 +1,6 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.engine.task.AbandonedRows;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
@@ -22,7 +23,6 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.output.Appender;
-import io.tidetable.engine.output.ChangeFeed;
 import io.tidetable.engine.output.ChangeFeeds;
 import io.tidetable.engine.plan.EventTimeBuffer;
 import io.tidetable.engine.plan.Plan;
@@ -72,6 +72,7 @@ final class FoldExecutor {
     private final FailedUpdates failedUpdates;
     private final Appender appender;
     private final ChangeFeeds changes;
+    private final AbandonedRows abandoned;
     private final Expiries expiries = new Expiries();
     private final RecordBatch batch;
     private final ProbeBatch probes;
@@ -105,7 +106,8 @@ final class FoldExecutor {
         timerService = new TimerService(program.plan, program.partitions, editors, letters, this::foldOrigins);
         failedUpdates = new FailedUpdates(plan, letters);
         appender = new Appender(plan, editors);
-        changes = new ChangeFeeds(plan, watch -> new ChangeFeed(watch, plan, shuffle, letters, activity));
+        changes = new ChangeFeeds(new ChangeFeeds.Worker(plan, program.partitions, shuffle, editors, letters, activity, this::foldRecords));
+abandoned = new AbandonedRows(plan);
         deadLetterStage = plan.stages().get(Plan.DEAD_LETTER_STAGE);
         batch = new RecordBatch(plan, hotKeys);
         probes = batch.probes;
@@ -174,13 +176,14 @@ final class FoldExecutor {
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
             if (!beingRestored)
-                for (ChangeFeed feed : changes.all(task)) foldOrigins(task, round, expiries.of(task, feed.watch));
+                for (ChangeFeeds.OfTable table : changes.all(task)) foldOrigins(task, round, expiries.of(task, table.anyWatch()));
+if (!task.replaying && abandoned.any()) foldRecords(task, round, abandoned.of(task));
             shuffle.order.startFolding(task.partition.partition()); // None of those records is in the gathered input.
         }
         foldRecords(task, round, input);
         if (task.timers != null && !beingRestored) timerService.run(task, task.timers, round);
         appender.flush(task);
-        for (ChangeFeed feed : changes.all(task)) feed.endRound(task, round);
+        changes.endRound(task, round);
         editors.release(task);
     }
 
@@ -215,7 +218,7 @@ final class FoldExecutor {
         editors.prefetch(task, probes, count, true);
         for (int i = 0; i < count; i++) {
             int table = encoded.open(from + i, update).table();
-            ChangeFeed feed = changes.of(task, table);
+            ChangeFeeds.OfTable feed = changes.of(task, table);
             if (feed != null && shuffle.overflowed()) break;
             if (feed != null && task.origins != null)
                 shuffle.treatment = task.origins.meet(update.bytes(), update.start(), update.length());
@@ -227,7 +230,8 @@ final class FoldExecutor {
             try {
                 if (!row.apply(update, copy, saturating)) task.unapplied.add(from + i);
                 showWindows(task, table, row);
-                if (feed != null) feed.written(row, Changes.Cause.UPDATE);
+                int index = from + i;
+if (feed != null) feed.updated(row, () -> encoded.account(index));
                 boolean written = row.isWritten();
                 row.commit();
                 if (dropped != null && written) dropped.deletePages();
@@ -276,7 +280,7 @@ final class FoldExecutor {
         RowEditor row = editors.of(task, stage.table());
         Slots record = batch.view(stage);
         StageContext context = contexts[stage.id()].in(task);
-        ChangeFeed feed = changes.of(task, stage.table());
+        ChangeFeeds.OfTable feed = changes.of(task, stage.table());
         boolean checked = !task.replaying && !(stage.fold() instanceof EventTimeBuffer.PagingFold);
         int unrecorded = from;
         boolean ranked = shuffle.order.needed;
@@ -302,7 +306,7 @@ final class FoldExecutor {
             else if (failure != null) failure = attemptInTurn(failure, context, record, row, probe, seed);
             if (failure == null) {
                 if (windowed) showWindows(task, stage.table(), row);
-                if (feed != null) feed.written(row, Changes.Cause.FOLD);
+                if (feed != null) feed.folded(row);
                 row.commit();
             } else if (task.replaying) {
                 undo(row);
@@ -462,7 +466,7 @@ final class FoldExecutor {
      */
     private void importRow(TaskState task, Plan.Stage stage, Slots record, long probe) {
         RowEditor row = editors.of(task, stage.table());
-        ChangeFeed feed = changes.of(task, stage.table());
+        ChangeFeeds.OfTable feed = changes.of(task, stage.table());
         if (feed == null) row.open(probe, record.address(stage.key()), record.length(stage.key()));
         else feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
         boolean imported = stage.id() < firstRestoringStage;
@@ -473,7 +477,7 @@ final class FoldExecutor {
         if (feed != null) {
             if (beingRestored) feed.noteExpiry();
             else if (imported || Deadlines.isChange(record.number(record.shape().slot(1))))
-                feed.written(row, Changes.Cause.UPDATE);
+                feed.imported(row);
             else feed.loaded(row);
         }
         row.commit();

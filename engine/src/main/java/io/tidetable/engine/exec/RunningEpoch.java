@@ -307,7 +307,7 @@ final class RunningEpoch implements EpochRun {
             if (round == 0) {
                 timers.prepare(task, program::unfired);
                 task.partition.prepareFor(epoch, task.updatesMillis, program.plan::reportedAfter, program::unfired);
-                if (!program.beingRestored) Expiries.findPublished(task, program.plan.watches(), program::unfired);
+                if (!program.beingRestored) Expiries.findPrompt(task, program.plan.watches(), program::unfired);
             }
             task.inputs.add(scratch.foldExecutor.run(task, round, input, memoryBytes / SECTION_DIVISOR, listener));
             if (round + 1 == program.rounds()) timers.finish(task);

@@ -24,10 +24,13 @@ public final class ChangeSizes {
 
     /** As {@link Program#changeBytes}. */
     public long of(Rows rows, RowUpdate update, long epoch, long timeMillis) {
-        Watch watch = plan.watches().stream()
-                .filter(one -> one.table() == update.table())
-                .findAny()
-                .orElseThrow();
+        return plan.watches().stream()
+                .filter(watch -> watch.table() == update.table())
+                .mapToLong(watch -> of(watch, rows, update, epoch, timeMillis))
+                .sum();
+    }
+
+    private long of(Watch watch, Rows rows, RowUpdate update, long epoch, long timeMillis) {
         Shape shape = plan.tables().get(update.table()).shape();
         long[] fieldBytes = new long[shape.width()];
         Arrays.setAll(fieldBytes, position -> mostBytes(shape.field(position)));

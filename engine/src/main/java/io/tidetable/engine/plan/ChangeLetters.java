@@ -16,10 +16,10 @@ public final class ChangeLetters {
 
     static Catalog deploy(Definition job, Catalog catalog) {
         List<Catalog.Source> sources = new ArrayList<>(catalog.sources());
-        for (DeclaredTable table : job.all(DeclaredTable.class)) {
-            if (table.changes == null) continue;
-            List<Catalog.Field> fields = Planner.placed(table.changes.schema, catalog);
-            String name = name(table.name, fields, catalog);
+        for (DeclaredChanges changes : job.all(DeclaredTable.class).stream().flatMap(table -> table.allChanges.stream()).toList()) {
+            if (changes.taker != Watch.Taker.JOB) continue;
+            List<Catalog.Field> fields = Planner.placed(changes.schema, catalog);
+            String name = name(changes.schema.name, fields, catalog);
             if (catalog.sourceIndex(name) < 0) sources.add(new Catalog.Source(name, List.copyOf(fields), false));
         }
         return catalog.withSchemas(catalog.tables(), sources);

@@ -1,5 +1,8 @@
 package io.tidetable.engine.plan;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Changes;
@@ -29,8 +32,8 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         private final DeclaredTable table;
         private final Map<Copy, Field> copies = new LinkedHashMap<>();
 
-        private Fields(DeclaredTable table) {
-            super(table.job, "change of table", table.name);
+        private Fields(DeclaredTable table, String name) {
+            super(table.job, "change of table", name);
             this.table = table;
         }
 
@@ -72,31 +75,28 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
     private final ChoiceField<Cause> cause;
     private final BooleanField existed;
     private final BooleanField exists;
-    private final int expiryStage;
+    final Watch.Taker taker;
+    private final @Nullable DeclaredFill fill;
     private final Set<Copy> named = new HashSet<>();
     private final Set<Copy> published = new HashSet<>();
     /** The place, among the steps, of the one that publishes the table; -1 if there is none. */
     private int publishing = -1;
 
-    /** @param lastRound the last round in which the table is written */
-    DeclaredChanges(DeclaredTable table, int lastRound) {
-        super(table.job.addBuiltIn(new Fields(table)), "the changes of " + table, lastRound + 1);
+    /** Call it once every stage that writes the table has been declared. */
+    DeclaredChanges(DeclaredTable table, Watch.Taker taker, TableKind.@Nullable Fill start) {
+        super(
+                table.job.addBuiltIn(new Fields(table, start == null ? table.name : table.name + "." + start.flow())),
+                "the changes of " + table,
+                table.lastRoundWritten + 1);
+        this.taker = taker;
         change = (Fields) schema;
         key = change.string("key");
         cause = change.choice("cause", Cause.class);
         existed = change.bool("existed");
         exists = change.bool("exists");
-        expiryStage = addExpiryStage(table);
-    }
-
-    /** An expired row is removed by a record, which lineage keeps, so that no later owner reports the expiry again. */
-    private static int addExpiryStage(DeclaredTable table) {
-        String name = Catalog.EXPIRY_PREFIX + table.name;
-        DeclaredSchema due = table.job.addBuiltIn(new DeclaredSchema(table.job, "schema", name));
-        new DeclaredFlow(due, name, 0).addBuiltInStage(name, due.string("key"), table, (_, row, _) -> {
-            if (!row.exists()) row.delete();
-        });
-        return table.job.stages.size() - 1;
+        table.watch();
+        table.allChanges.add(this);
+        fill = start == null ? null : new DeclaredFill(this, table, start);
     }
 
     @Override
@@ -139,9 +139,13 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         output.takeFrom((DeclaredFlow) map(output, mapper), false);
     }
 
-    /** False if they are only published. */
+    Optional<DeclaredFill> fill() {
+        return Optional.ofNullable(fill);
+    }
+
+    /** False if they are only published or indexed. */
     boolean reachJob() {
-        return publishing < 0 || steps.size() > 1;
+        return taker == Watch.Taker.JOB && (publishing < 0 || steps.size() > 1);
     }
 
     Watch resolve(Planner planner, Catalog catalog) {
@@ -151,7 +155,7 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         return new Watch(
                 catalog.tableIndex(change.table.name),
                 round - 1,
-                planner.stageId(expiryStage),
+                planner.stageId(change.table.watch()),
                 WatchDates.since(catalog, change.table.name),
                 planner.shape(change),
                 change.copies.keySet().stream()
@@ -161,8 +165,10 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
                 own,
                 publishes,
                 catalog.feeds().filling(change.table.name).isPresent(),
-                !change.job.feeds.copiesReachedFrom(change.table).isEmpty(),
-                ChangeLetters.source(change.table.name, change.placed(catalog), catalog));
+                !change.job.feeds.copiesReachedFrom(this).isEmpty(),
+                ChangeLetters.source(change.name, change.placed(catalog), catalog),
+                taker,
+                fill == null ? Optional.empty() : fill.walk(planner, catalog));
     }
 
     @SuppressWarnings("unchecked") // A copy's handle is of its original's class.

@@ -112,7 +112,7 @@ public final class DeclaredFeeds {
         List<DeclaredTable> order = new ArrayList<>();
         while (!left.isEmpty()) {
             order.add(left.stream()
-                    .filter(copy -> copiesReachedFrom(copy).stream()
+                    .filter(copy -> copiesReachedFrom(copy.changes).stream()
                             .noneMatch(other -> !other.equals(copy) && left.contains(other)))
                     .findFirst()
                     .orElse(left.getFirst()));
@@ -121,25 +121,17 @@ public final class DeclaredFeeds {
         return order;
     }
 
-    /** The copies that a change of the table may lead the job to look up in the same epoch. */
-    Set<DeclaredTable> copiesReachedFrom(DeclaredTable table) {
-        Set<DeclaredFlow> reached = new HashSet<>();
-        reach(table.changes, reached);
-        return job.stages.stream()
-                .filter(stage -> reached.contains(stage.from()))
+    /** The copies that those changes may lead the job to look up in the same epoch. */
+    Set<DeclaredTable> copiesReachedFrom(@Nullable DeclaredChanges changes) {
+        if (changes == null) return Set.of();
+        return changes.stagesReached().stream()
                 .map(DeclaredStage::table)
                 .filter(copies::containsKey)
                 .collect(Collectors.toSet());
     }
 
-    private void reach(@Nullable DeclaredFlow flow, Set<DeclaredFlow> reached) {
-        if (flow == null || !reached.add(flow)) return;
-        flow.leadsTo.forEach(next -> reach(next, reached));
-        for (DeclaredStage stage : job.stages) {
-            if (!stage.from().equals(flow)) continue;
-            reach(stage.output(), reached);
-            if (stage.table().folds.contains(stage.name())) reach(stage.table().changes, reached);
-        }
+    boolean isCopy(DeclaredTable table) {
+        return copies.containsKey(table);
     }
 
     private void addFillingStage(DeclaredTable copy) {

@@ -1,5 +1,7 @@
 package io.tidetable.engine.plan;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.EventTime;
 import io.tidetable.api.Flow;
@@ -97,7 +99,30 @@ class DeclaredFlow implements Flow {
 
     /** Its name has a colon, and so is none of the job's. */
     void addBuiltInStage(String name, BinaryField key, DeclaredTable table, KeyedFlow.Fold fold) {
-        new Keyed(key, null, null).addStage(name, table, schema, fold);
+        addBuiltInStage(name, key, null, table, fold);
+    }
+
+    void addBuiltInStage(
+            String name, BinaryField key, KeyedFlow.@Nullable Merge merge, DeclaredTable table, KeyedFlow.Fold fold) {
+        new Keyed(key, merge, null).addStage(name, table, schema, fold);
+    }
+
+    /** The stages to which its records may lead in the same epoch, also by way of tables' changes. */
+    List<DeclaredStage> stagesReached() {
+        Set<DeclaredFlow> reached = new HashSet<>();
+        reach(reached);
+        return schema.job.stages.stream().filter(stage -> reached.contains(stage.from())).toList();
+    }
+
+    private void reach(Set<DeclaredFlow> reached) {
+        if (!reached.add(this)) return;
+        leadsTo.forEach(next -> next.reach(reached));
+        for (DeclaredStage stage : schema.job.stages) {
+            if (!stage.from().equals(this)) continue;
+            stage.output().reach(reached);
+            if (stage.table().folds.contains(stage.name()))
+                for (DeclaredFlow changes : stage.table().allChanges) changes.reach(reached);
+        }
     }
 
     DeclaredFlow next(Schema to, String operation) {

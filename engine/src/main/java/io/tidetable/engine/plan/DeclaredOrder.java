@@ -31,7 +31,8 @@ public final class DeclaredOrder {
     }
 
     /** The catalog for a deploy. Fields keep the places that they had, so that waiting records and dead letters still fit. */
-    public static Catalog deploy(Definition job, @Nullable Catalog previous) {
+    public static Catalog deploy(Definition job, @Nullable Catalog running) {
+Catalog previous = running == null ? null : job.derivations.withoutAbandoned(running);
         var before = new DeclaredOrder(previous);
         before.arrangeFields(job);
 
@@ -39,7 +40,7 @@ public final class DeclaredOrder {
         Stream<String> fields = Stream.concat(
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
         Catalog catalog = SourceFields.deploy(job, ChangeLetters.deploy(job, Catalogs.extend(job, previous)), previous);
-        catalog = DeclaredFeeds.deploy(job, catalog);
+        catalog = job.derivations.declare(DeclaredFeeds.deploy(job, catalog), previous);
         if (previous != null) catalog = WatchDates.deploy(catalog, previous);
         List<String> order =
                 Stream.concat(stageEntries(job).stream(), fields.distinct()).toList();

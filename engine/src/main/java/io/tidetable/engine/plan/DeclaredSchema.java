@@ -104,11 +104,11 @@ class DeclaredSchema implements Schema {
 
     /** Declares a field of the name and type that one of another schema has. */
     Field addLike(DeclaredSchema other, Field field) {
-        Catalog.Field declared = other.fields.stream()
-                .filter(each -> each.name().equals(field.name()))
-                .findFirst()
-                .orElseThrow();
-        return add(declared, DeclaredChanges.handle(field, field.name(), nextId));
+        return add(other.declared(field), DeclaredChanges.handle(field, field.name(), nextId));
+    }
+
+    Catalog.Field declared(Field own) {
+        return fields.stream().filter(each -> each.name().equals(own.name())).findFirst().orElseThrow();
     }
 
     boolean declares(Field handle) {

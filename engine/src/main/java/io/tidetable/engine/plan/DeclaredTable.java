@@ -1,5 +1,10 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.api.FloatsField;
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import io.tidetable.wire.names.Derivations;
+import io.tidetable.engine.plan.step.Watch;
 import static io.tidetable.engine.plan.Definition.require;
 
 import io.tidetable.api.CappedList;
@@ -35,13 +40,20 @@ final class DeclaredTable extends DeclaredSchema implements Table {
     @Nullable
     DeclaredChanges changes;
 
+    /** That flow, those that start with the existing rows, and those of its indexes. */
+    final List<DeclaredChanges> allChanges = new ArrayList<>();
+
     /** The names of the stages that may write it. */
     final Set<String> folds = new HashSet<>();
 
     final Set<String> ranked = new TreeSet<>();
+    final Set<Derivations.GroupRank> rankedWithin = new LinkedHashSet<>();
 
     /** Updates are applied in round 0. */
-    private int lastRoundWritten;
+    int lastRoundWritten;
+
+    /** The place of its expiry stage among the job's stages, once anything takes its changes. */
+    private int expiryStage = -1;
 
     DeclaredTable(Definition job, String name) {
         super(job, "table", name);
@@ -56,13 +68,26 @@ final class DeclaredTable extends DeclaredSchema implements Table {
 
     @Override
     public Table rankBy(Field field) {
-        Definition.require(
-                declares(field), this + " cannot rank by '" + field.name() + "', which is not its own field");
+        ranked.add(rankable(field));
+        return this;
+    }
+
+    @Override
+    public Table rankBy(Field field, Field group) {
+        requireOwn(group, "rank within");
+        require(
+                !(group instanceof DoubleField || group instanceof FloatsField),
+                this + " cannot rank within '" + group.name() + "', which is a double or a vector");
+        rankedWithin.add(new Derivations.GroupRank(rankable(field), group.name()));
+        return this;
+    }
+
+    private String rankable(Field field) {
+        requireOwn(field, "rank by");
         Definition.require(
                 field instanceof IntegerField || field instanceof DoubleField,
                 this + " cannot rank by '" + field.name() + "', which is neither an integer nor a double");
-        ranked.add(field.name());
-        return this;
+        return field.name();
     }
 
     @Override
@@ -91,8 +116,48 @@ final class DeclaredTable extends DeclaredSchema implements Table {
 
     @Override
     public Changes changes() {
-        if (changes == null) changes = job.mustLeadOn(new DeclaredChanges(this, lastRoundWritten));
+        if (changes == null) changes = job.mustLeadOn(new DeclaredChanges(this, Watch.Taker.JOB, null));
         return changes;
+    }
+
+    @Override
+    public Changes changesWithExistingRows(String flow) {
+        Definition.checkName(
+                "in " + this + ", flow",
+                flow,
+                allChanges.stream().flatMap(other -> other.fill().stream()).map(fill -> fill.kind.flow()));
+        return job.mustLeadOn(new DeclaredChanges(this, Watch.Taker.JOB, new TableKind.Fill(name, flow)));
+    }
+
+    @Override
+    public Table keepHistory(Duration keepFor, int mostChanges, Field... kept) {
+        job.derivations.keepHistory(this, keepFor, mostChanges, List.of(kept));
+        return this;
+    }
+
+    @Override
+    public Table index(Field field) {
+        job.derivations.index(this, field);
+        return this;
+    }
+
+    void requireOwn(Field field, String use) {
+        require(declares(field), this + " cannot " + use + " '" + field.name() + "', which is not its own field");
+    }
+
+    /**
+     * Returns the place of the stage that removes an expired row, which the first call adds. Lineage keeps that stage's records, so
+     * no later owner reports an expiry again.
+     */
+    int watch() {
+        if (expiryStage >= 0) return expiryStage;
+        String stage = Catalog.EXPIRY_PREFIX + name;
+        DeclaredSchema due = job.addBuiltIn(new DeclaredSchema(job, "schema", stage));
+        expiryStage = job.stages.size();
+        new DeclaredFlow(due, stage, 0).addBuiltInStage(stage, due.string("key"), this, (_, row, _) -> {
+            if (!row.exists()) row.delete();
+        });
+        return expiryStage;
     }
 
     @Override
@@ -117,7 +182,7 @@ final class DeclaredTable extends DeclaredSchema implements Table {
 
     void noteWriter(String stage, int round) {
         Definition.require(
-                changes == null,
+                allChanges.isEmpty(),
                 "stage '" + stage + "' folds into " + this + " after changes() was called for it: declare the stage"
                         + " first. A table's changes cannot lead back into it.");
         folds.add(stage);

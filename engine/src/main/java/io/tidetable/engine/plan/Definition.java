@@ -34,6 +34,7 @@ public final class Definition implements JobBuilder {
     final DeclaredTiming timing;
     int schemaCount;
     final DeclaredFeeds feeds = new DeclaredFeeds(this);
+    final DeclaredDerivations derivations = new DeclaredDerivations(this);
 
     private final Map<String, String> parameters = new TreeMap<>();
     private final Set<String> askedFor = new TreeSet<>();
@@ -73,6 +74,7 @@ public final class Definition implements JobBuilder {
                     "the job cannot be loaded: " + e + (e.getCause() == null ? "" : ", caused by " + e.getCause()), e);
         }
         definition.feeds.finish();
+definition.derivations.finish();
         definition.defined = true;
         definition.check();
         return definition;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A job, fitted to a catalog.
  *
  * @param stages by id: dead letters, each table's import, the job's own, each table's restore, then those that take
- *     the dead letters of stages in event time, then those of the clocks' reports, then those of failed firings. Ids are stored in lineage.
+ *     the dead letters of stages in event time, then those of the clocks' reports, then those of failed firings,
+ *     then those that empty abandoned indexes. Ids are stored in lineage.
  * @param inlets by source number
  * @param windowed by table number
  */

@@ -1,5 +1,6 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
@@ -124,7 +125,8 @@ public final class Planner {
                     new Plan.Inlet(source.name, shape(source), steps(source.flow), followed.contains(source.name)));
         List<Watch> watches = new ArrayList<>();
         for (DeclaredTable table : job.all(DeclaredTable.class))
-            if (table.changes != null) watches.add(table.changes.resolve(this, catalog));
+            for (DeclaredChanges changes : table.allChanges) watches.add(changes.resolve(this, catalog));
+watches.addAll(job.derivations.watchesOfHistories(this, catalog));
         for (Watch watch : watches)
             if (!watch.letterSource().isEmpty())
                 inlets.set(
@@ -139,6 +141,8 @@ public final class Planner {
                 stages.add(stages.get(clock.stage())
                         .with(clock.stageOf(kind), clock.row().foldOf(kind)));
         for (Timing.Retry retry : timing.retries()) takeFailedFirings(retry, stages, inlets);
+        for (int table = 0; table < tables.size(); table++)
+            if (TableKind.isAbandoned(catalog.tables().get(table).name())) stages.add(clearing(stages.size(), table));
         return new Plan(
                 catalog.version(),
                 rounds,
@@ -184,6 +188,13 @@ public final class Planner {
         inlets.set(
                 catalog.sourceIndex(own.retrySource()),
                 new Plan.Inlet(own.retrySource(), own.input(), List.of(new Step.Send(retry.ifMarked()))));
+    }
+
+    private Plan.Stage clearing(int id, int table) {
+        String name = catalog.tables().get(table).name();
+        var keys = new Shape(name, List.of(Catalogs.KEY));
+        return new Plan.Stage(
+                id, name, 0, table, keys, keys.slot(0), null, (_, row, _) -> row.delete(), keys, List.of(), Catalog.IMPORT_PREFIX + name);
     }
 
     private static Plan.Stage builtIn(int id, int table, Shape input, int key) {

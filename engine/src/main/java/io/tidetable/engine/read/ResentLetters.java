@@ -76,6 +76,7 @@ final class ResentLetters {
             throw new MalformedException("a dead letter's key takes 1 to " + Limits.KEY_BYTES + " bytes");
         if (!sources.contains(letter.source())) return Optional.empty();
         return takers.computeIfAbsent(new Origin(letter.stage(), letter.source()), this::find)
+                .filter(taker -> !SourceKind.of(sources.get(taker.source)).writesDerived())
                 .filter(taker -> letter.outOfOrder() || !mayUndoNewer(letter, taker));
     }
 

@@ -37,6 +37,8 @@ final class PartitionReader implements TableReader {
     private final long timeMillis;
     private final long expiredAfter;
     private long keysRead;
+    private int group = RankHints.NO_GROUP;
+    private long groupId;
 
     /** The hints that were last offered, and their bounds at that time. */
     private RankHints.@Nullable OfOrder hints;
@@ -87,7 +89,7 @@ final class PartitionReader implements TableReader {
                         },
                         testedBytes(order.field()));
             walk.step(table, scratch, Integer.MAX_VALUE, KEYS_PER_CALL, row -> {
-                if (isShown(row) && offer(row, scores, scratch, top) >= floor) reachFloor++;
+                if (isShown(row) && offer(row, scores, scratch, top) >= floor && (hints == null || hints.covers(groupId, row))) reachFloor++;
             });
         });
         keysRead += walk.keysMet();
@@ -118,6 +120,14 @@ final class PartitionReader implements TableReader {
     private int testedBytes(int field) {
         int last = selection.where().stream().mapToInt(Condition::field).reduce(field, Math::max);
         return Version.HEADER_BYTES + USUAL_KEY_BYTES + layout().offset(last + 1);
+    }
+
+    @Override
+    public void rankWithin(int field) {
+        group = field;
+        for (Condition test : selection.where())
+            if (test.field() == field && test.comparison() == Condition.Comparison.EQUAL)
+                groupId = RankHints.groupId(layout().shape.type(field), test.value());
     }
 
     @Override
@@ -159,7 +169,7 @@ final class PartitionReader implements TableReader {
             // From an older epoch on, most rows of a busy table would have several versions to note.
             long from = Math.max(epoch, partition.lastEpochBehindWriter());
             RankHints all = table.ranks != null ? table.ranks : new RankHints();
-            RankHints.OfOrder built = all.toBuild(new Scores(layout(), order), rows);
+            RankHints.OfOrder built = all.toBuild(new Scores(layout(), order), group, rows);
             table.ranks = all;
             TableWalk walk = new TableWalk(-1, from);
             walk.moveTo(built.builtTo());
@@ -183,8 +193,8 @@ final class PartitionReader implements TableReader {
     private @Nullable ScoreBounds bounds(TopRows.Order order) {
         VersionedTable table = partition.existing(selection.table());
         RankHints all = table == null ? null : table.ranks;
-        hints = all == null ? null : all.find(order);
-        return hints == null ? null : hints.at(epoch);
+        hints = all == null ? null : all.find(order, group);
+        return hints == null ? null : hints.at(epoch, groupId);
     }
 
     private TableWalk walkFrom(long rank) {

@@ -55,6 +55,11 @@ public final class RowImage {
         out.add(values.start() + ends[index], ends[index + 1] - ends[index]);
     }
 
+    /** @param index into the positions */
+    public byte[] value(int index) {
+        return Memory.read(values.start() + ends[index], ends[index + 1] - ends[index]);
+    }
+
     /** @param given false for a field that was added to the table after the row was written */
     private void add(RowDraft row, Catalog.Field field, int offset, boolean given) {
         long at = row.fields + offset;

@@ -30,6 +30,9 @@ public final class EpochTimers {
     /** How far behind a watermark must be, beyond its lateness, for the status to say so. */
     private static final long WORTH_TELLING_MILLIS = 60_000;
 
+    /** What the node's walks over existing rows may take in one epoch. The partitions that ask first get it, so each takes long steps. */
+    private static final int WALK_BYTES = 2 << 20;
+
     private static final int DEAD_LETTERS = 0;
 
     public final Watermarks watermarks;
@@ -68,6 +71,7 @@ public final class EpochTimers {
     private final Set<Integer> heldTablesWithRows = new ConcurrentSkipListSet<>();
     private final Set<Integer> unfinishedTables = new ConcurrentSkipListSet<>();
     private final AtomicLong spareSteps;
+    private final AtomicLong walkBytes = new AtomicLong(WALK_BYTES);
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
 
     public EpochTimers(Plan plan, int tasks) {
@@ -81,6 +85,7 @@ public final class EpochTimers {
 
     /** For the partition's writer, before the epoch has swept or written a row. */
     public void prepare(TaskState task, IntFunction<UnfiredTimers> unfired) {
+        task.shared = this;
         task.partition.keepTimersOf(plan.version());
         if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task, unfired);
         for (Timing.Dropped dropped : plan.timing().dropped())
@@ -91,6 +96,16 @@ public final class EpochTimers {
     public void finish(TaskState task) {
         for (int table : heldTables) if (task.partition.hasRows(table)) heldTablesWithRows.add(table);
         if (watermarks.now.length > 0 && task.partition.hasRows(DEAD_LETTERS)) keepsDeadLetters = true;
+    }
+
+    /** Whether a walk over a table's rows may take one more step in that round. */
+    boolean mayWalk(int round) {
+        if (round > lastDueRound) dueLeft = true;
+        return round <= lastDueRound && walkBytes.get() > 0;
+    }
+
+    void walked(long bytes) {
+        walkBytes.addAndGet(-bytes);
     }
 
     boolean takeSpare(int steps) {

@@ -12,17 +12,17 @@ import java.util.function.IntFunction;
 public final class Expiries {
     private final Buffer records = new Buffer();
 
-    /** A copy must lose a row when its table does, so a published table does not wait for the sweeper. Call before the epoch writes a row. */
-    public static void findPublished(TaskState task, List<Watch> watches, IntFunction<UnfiredTimers> unfired) {
+    /** A copy must lose a row when its table does, and a history must know when, so their tables do not wait for the sweeper. Call before the epoch writes a row. */
+    public static void findPrompt(TaskState task, List<Watch> watches, IntFunction<UnfiredTimers> unfired) {
         for (Watch watch : watches) {
-            if (watch.publishes().isEmpty()) continue;
+            if (!watch.needsPromptExpiry() || task.promptExpiries.containsKey(watch.table())) continue;
             ExpiryQueue queue = task.partition.expiryQueue(watch.table());
             List<byte[]> keys = queue.take(task.timeMillis, unfired.apply(watch.table()));
             task.unfinishedTables.set(
                     watch.table(),
                     queue.hasDue(task.timeMillis) || (!task.takesExpiries && (watch.isOfCopy() || !keys.isEmpty())));
-            if (task.publishedExpiries.isEmpty()) task.publishedExpiries = new HashMap<>();
-            task.publishedExpiries.put(watch.table(), keys);
+            if (task.promptExpiries.isEmpty()) task.promptExpiries = new HashMap<>();
+            task.promptExpiries.put(watch.table(), keys);
         }
     }
 
@@ -31,7 +31,7 @@ public final class Expiries {
         records.truncate(0);
         // The rows are found again later.
         if (!task.takesExpiries) return records;
-        for (byte[] key : task.publishedExpiries.getOrDefault(watch.table(), task.partition.expired(watch.table()))) {
+        for (byte[] key : task.promptExpiries.getOrDefault(watch.table(), task.partition.expired(watch.table()))) {
             records.addVarint(watch.expiryStage());
             records.addVarint(key.length);
             records.add(key, 0, key.length);

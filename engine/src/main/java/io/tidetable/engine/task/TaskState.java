@@ -35,8 +35,11 @@ public final class TaskState {
     /** The places among the updates of those that changed nothing. */
     public final List<Integer> unapplied = new ArrayList<>(0);
 
-    /** By table, the changes that wait for the last round which writes it. */
+    /** By the place of their watch in the plan, the changes that wait for the last round which writes their table. */
     public final Map<Integer, List<Block>> heldChanges = new HashMap<>();
+
+    /** Only in a live epoch. */
+    public @Nullable EpochTimers shared;
 
     /** Only in a live epoch of a job that has timers. */
     public @Nullable TaskTimers timers;
@@ -49,8 +52,8 @@ public final class TaskState {
 
     /** False in a replay, whose input has the records that remove expired rows. */
     public boolean takesExpiries;
-    /** By published table, the keys of the rows whose expiry this epoch reports. */
-    public Map<Integer, List<byte[]>> publishedExpiries = Map.of();
+    /** By table that is published or has a history, the keys of the rows whose expiry this epoch reports. */
+    public Map<Integer, List<byte[]>> promptExpiries = Map.of();
     /** The published tables with expiries that this epoch leaves unreported, and the published copies that may be partly loaded. */
     public final BitSet unfinishedTables = new BitSet(0);
 

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.http;
 
+import java.util.List;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.RowKey;
@@ -13,6 +14,12 @@ import java.util.Optional;
 /** What a request asks for. */
 sealed interface Route {
     record GetRow(ReadSet row) implements Route {}
+
+    /** @param asRow the row that the address names if the table has no history, since a key may end in the same way */
+    record GetHistory(RowKey row, GetRow asRow) implements Route {}
+
+    /** @param fields none for all that the history keeps */
+    record GetPastRow(RowKey row, long timeMillis, List<String> fields) implements Route {}
 
     record UpdateRow(RowKey row) implements Route {}
 
@@ -57,7 +64,7 @@ sealed interface Route {
                     GetErasure _,
                     ResumeErasure _,
                     SpareTable _,
-                    ListRows _,
+                    ListRows _, GetHistory _, GetPastRow _,
                     WatchRows _,
                     ReadOutput _,
                     Fixed _,
@@ -85,6 +92,8 @@ sealed interface Route {
     default Optional<String> subject() {
         return switch (this) {
             case GetRow get -> Optional.of(get.row.selection(0).table());
+            case GetHistory get -> Optional.of(get.row.table());
+            case GetPastRow get -> Optional.of(get.row.table());
             case WatchRows watch -> Optional.of(watch.rows.selection(0).table());
             case UpdateRow update -> Optional.of(update.row.table());
             case ListRows list -> Optional.of(list.query().table());

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.http;
 
+import io.tidetable.gateway.limits.Listings;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidetable.client.Listing;
 import io.tidetable.client.ReadSet;
@@ -21,6 +22,7 @@ import java.util.regex.Pattern;
 final class Router {
     private static final String TABLES = "/v1/tables/";
     private static final String ROWS = "/rows/";
+    private static final String HISTORY = "/history";
     private static final Pattern EVENTS = Pattern.compile("/v1/sources/([^/]+)/events");
     private static final Pattern LISTING = Pattern.compile("/v1/tables/[^/]+/rows");
     private static final Pattern ERASURE = Pattern.compile("/v1/erasures/([1-9][0-9]{0,17})");
@@ -62,17 +64,7 @@ final class Router {
                     text(path.substring(TABLES.length(), endOfTable)),
                     unescape(path.substring(endOfTable + ROWS.length())));
             if (method.equals(HttpMethod.POST)) return new Route.UpdateRow(row);
-            return only(
-                    isGet(method),
-                    target,
-                    new Route.GetRow(new ReadSet()
-                            .add(
-                                    new Selection(
-                                            row.table(),
-                                            query.isBare()
-                                                    ? null
-                                                    : query.fields().orElse(null)),
-                                    row.key())));
+            return only(isGet(method), target, getRow(row, path, query));
         }
         if (isListing(path))
             return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), query));
@@ -114,6 +106,18 @@ final class Router {
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
     }
 
+    private static Route getRow(RowKey row, String path, Query query) {
+        List<String> fields = query.isBare() ? null : query.fields().orElse(null);
+        Optional<String> asOf = query.ifGiven("as_of");
+        if (asOf.isPresent())
+            return new Route.GetPastRow(row, Listings.number(asOf.get(), "as_of"), fields == null ? List.of() : fields);
+        var get = new Route.GetRow(new ReadSet().add(new Selection(row.table(), fields), row.key()));
+        int keyBytes = row.key().length - HISTORY.length();
+        return path.endsWith(HISTORY) && keyBytes > 0
+                ? new Route.GetHistory(new RowKey(row.table(), Arrays.copyOf(row.key(), keyBytes)), get)
+                : get;
+    }
+
     private static boolean isListing(String path) {
         return LISTING.matcher(path).matches();
     }
@@ -121,6 +125,7 @@ final class Router {
     private static Route listRows(String table, Query query) {
         var rows = io.tidetable.client.Query.of(table)
                 .where(query.all("where").stream().map(Where::parse).toList());
+        rows = query.ifGiven("by").map(rows::by).orElse(rows);
         rows = query.get("order").map(rows::orderBy).orElse(rows);
         rows = query.fields().map(rows::fields).orElse(rows);
         return new Route.ListRows(rows.limit(Math.clamp(query.number("limit", rows.limit()), 0, Integer.MAX_VALUE))

@@ -10,7 +10,7 @@ import io.tidetable.wire.jobs.JobDirectory;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Asks queries for both protocols, away from the network threads. */
+/** Asks queries and reads histories for both protocols, away from the network threads. */
 public final class Listings {
     /** Each holds a reply of every owner. */
     private static final int MAX_AT_ONCE = 32;
@@ -35,10 +35,22 @@ public final class Listings {
     }
 
     public CompletableFuture<Listing> page(Session session, Query query) {
+        return run(query.table(), () -> {
+            try {
+                return session.query(query);
+            } catch (RefusedException e) {
+                if (e.reason() != Refusal.EPOCH_GONE || query.cursor() == Listing.NO_CURSOR) throw e;
+                throw Failure.Kind.CURSOR_EXPIRED.because(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    /** Runs a blocking read of that table. */
+    public <T> CompletableFuture<T> run(String table, Supplier<T> read) {
         if (!room.tryTake(1))
             return CompletableFuture.failedFuture(new RefusedException(
                     Refusal.BUSY, "a node's ports ask at most " + MAX_AT_ONCE + " queries at once; try again shortly"));
-        long job = JobShares.jobOf(query.table(), directory.get());
+        long job = JobShares.jobOf(table, directory.get());
         if (!shares.tryTake(job, 1)) {
             room.giveBack(1);
             return CompletableFuture.failedFuture(JobRoom.usedUp());
@@ -46,10 +58,7 @@ public final class Listings {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return session.query(query);
-                    } catch (RefusedException e) {
-                        if (e.reason() != Refusal.EPOCH_GONE || query.cursor() == Listing.NO_CURSOR) throw e;
-                        throw Failure.Kind.CURSOR_EXPIRED.because(String.valueOf(e.getMessage()));
+                        return read.get();
                     } finally {
                         room.giveBack(1);
                         shares.giveBack(job, 1);

@@ -121,6 +121,8 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
             case "TT.UPDATE" -> updates.update(command);
             case "TT.QUERY" -> tableQueries.query(command);
             case "TT.WATCH" -> new WatchCommand(connection, work).watch(command);
+            case "TT.HISTORY" -> new HistoryCommands(connection, work.listings()).history(command);
+            case "TT.ASOF" -> new HistoryCommands(connection, work.listings()).asOf(command);
             case "SCAN" -> scans.scan(command);
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
             case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /** TT.QUERY, whose reply is the epoch, the stale flag, each row as its key and its fields, and the cursor. */
 record QueryCommand(Connection connection, Listings listings) {
     private static final String USAGE =
-            "TT.QUERY TABLE [WHERE TEST]... [ORDER [-]FIELD] [LIMIT N] [FIELDS COUNT FIELD...] [CURSOR C]";
+            "TT.QUERY TABLE [BY TEST] [WHERE TEST]... [ORDER [-]FIELD] [LIMIT N] [FIELDS COUNT FIELD...] [CURSOR C]";
 
     Plan query(Command command) {
         Query query = parse(command);
@@ -46,7 +46,8 @@ record QueryCommand(Connection connection, Listings listings) {
             String value = command.text(at++);
             query = switch (option) {
                 case "WHERE" -> query.where(value);
-                case "ORDER" -> query.orderBy(value);
+                case "BY" -> query.by(value);
+case "ORDER" -> query.orderBy(value);
                 case "LIMIT" -> query.limit(Math.clamp(Listings.number(value, "LIMIT"), 0, Integer.MAX_VALUE));
                 case "CURSOR" -> query.after(Listings.number(value, "a cursor"));
                 case "FIELDS" -> {

@@ -1,5 +1,6 @@
 package io.tidetable.net.auth;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import java.util.Locale;
@@ -41,7 +42,7 @@ public record Grant(Right right, Scope scope, String name) {
         return right == wanted
                 && (scope == Scope.OUTPUT
                         ? table.equals(Outputs.PREFIX + name)
-                        : scope == Scope.TABLE && table.equals(name));
+                        : scope == Scope.TABLE && TableKind.guardedAs(table).equals(name));
     }
 
     /** @throws IllegalArgumentException naming what is wrong */

@@ -25,6 +25,7 @@ public enum Right {
                     Request.AwaitMembers _,
                     Request.GetStandbys _,
                     Request.GetEpoch _,
+Request.GetEpochTime _,
                     Request.AwaitEpoch _,
                     Request.Sync _ -> Optional.empty();
             case Request.Read _,
@@ -73,7 +74,7 @@ public enum Right {
     public static Optional<Right> alsoNeededFor(String source, String stream) {
         StreamKind sender = StreamKind.of(stream);
         SourceKind taker = SourceKind.of(source);
-        if (sender.isKafka() || sender == StreamKind.FEED || taker instanceof SourceKind.Copy)
+        if (sender.isKafka() || sender == StreamKind.FEED || taker instanceof SourceKind.Copy || taker.writesDerived())
             return Optional.of(ADMIN);
         boolean changesRows = taker instanceof SourceKind.Import || taker instanceof SourceKind.Retry;
         return changesRows || sender.isResend() ? Optional.of(UPDATE) : Optional.empty();

@@ -24,6 +24,11 @@ record ArrivedUpdates(ClientSession session, Mailbox mailbox, String account, bo
     }
 
     @Override
+    public boolean isAdmin() {
+        return session.isAdmin();
+    }
+
+    @Override
     public boolean gone() {
         return session.gone();
     }

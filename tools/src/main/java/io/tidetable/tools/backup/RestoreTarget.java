@@ -1,5 +1,6 @@
 package io.tidetable.tools.backup;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
@@ -79,10 +80,15 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
                 : ". To keep a job's feeds from making rows before its restore, deploy it with --param "
                         + JobSpec.PAUSED.name() + "=" + JobSpec.PAUSED.value();
         for (Catalog.Table table : catalog.tables())
-            if (!isUnwatchedCopy(table.name(), catalog))
+            if (!isUnwatchedCopy(table.name(), catalog) && !countsAWalk(table))
                 snapshot.scan(table.name(), SCAN_THREADS, _ -> {
                     throw notEmpty("table '" + table.name() + "' has rows" + advice);
                 });
+    }
+
+    /** Such a table has rows even if there was nothing to walk through. */
+    private static boolean countsAWalk(Catalog.Table table) {
+        return table.kind() instanceof TableKind.Fill || TableKind.isAbandoned(table.name());
     }
 
     static boolean isUnwatchedCopy(String table, Catalog catalog) {
@@ -172,7 +178,7 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         client.withSnapshot(snapshot -> {
             for (Catalog.Table table : BackupCatalog.of(snapshot.catalog()).tables()) {
                 // A restore brings a copy level with its table, and not with the backup.
-                if (snapshot.catalog().feeds().filling(table.name()).isPresent()) continue;
+                if (snapshot.catalog().feeds().filling(table.name()).isPresent() || countsAWalk(table)) continue;
                 ExpiredRows gone = manifest.expiredByNow(snapshot.catalog(), table.name());
                 LongAdder difference = new LongAdder();
                 snapshot.scan(

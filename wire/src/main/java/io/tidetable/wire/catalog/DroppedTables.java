@@ -41,7 +41,7 @@ public final class DroppedTables {
     }
 
     private static boolean isPartOf(String table, String name) {
-        return name.equals(table) || TableKind.of(name).feeds(table);
+        return name.equals(table) || TableKind.of(name).belongsTo(table);
     }
 
     /** Whether another table now has the name that the replaced table of that number had. */

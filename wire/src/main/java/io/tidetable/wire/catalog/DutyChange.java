@@ -61,12 +61,23 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                 named);
     }
 
-    /** Also counts the windows of both jobs. */
-    public DutyChange withWindows(Catalog before, Catalog after) {
+    /** Also counts the windows and histories of both jobs, and each new flow of existing rows into a table that is not new. */
+    public DutyChange withDerived(Catalog before, Catalog after) {
+        Stream<Duty> repeats = after.derivations().fills().stream()
+                .filter(fill -> fill.walks() && before.tableIndex(fill.table()) >= 0)
+                .filter(fill -> before.derivations().fill(fill.table(), fill.name()).isEmpty())
+                .filter(fill -> fill.reaches().stream().anyMatch(table -> before.tableIndex(table) >= 0))
+                .map(fill -> new Duty(Duty.Kind.EXISTING, fill.table() + "." + fill.name()));
         return new DutyChange(
-                Stream.concat(running.stream(), windows(before)).toList(),
-                Stream.concat(next.stream(), windows(after)).toList(),
+                Stream.of(running.stream(), windows(before), histories(before), repeats).flatMap(each -> each).toList(),
+                Stream.of(next.stream(), windows(after), histories(after)).flatMap(each -> each).toList(),
                 named);
+    }
+
+    private static Stream<Duty> histories(Catalog catalog) {
+        return catalog.derivations().histories().entrySet().stream()
+                .flatMap(table -> table.getValue().since().keySet().stream()
+                        .map(field -> new Duty(Duty.Kind.HISTORY, table.getKey() + "." + field)));
     }
 
     /** They are not among a catalog's duties, since clients get those, and older ones know no such kind. */

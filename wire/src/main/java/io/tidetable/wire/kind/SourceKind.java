@@ -22,6 +22,9 @@ public sealed interface SourceKind {
         public static final String TIMER_PREFIX = PREFIX + "timer:";
         public static final String HELD_PREFIX = PREFIX + "held:";
 
+        /** Before the name of a {@link TableKind.Derived} table, in that of each stage which writes the table. */
+        public static final String DERIVING = "derive:";
+
         /** A stage that the job calls "timer" has only a number after the prefix. */
         public boolean isTimer() {
             return after(TIMER_PREFIX)
@@ -91,5 +94,13 @@ public sealed interface SourceKind {
     /** Whether all its records are dead letters that are sent again. */
     default boolean onlyTakesLetters() {
         return this instanceof Retry || this instanceof Changes;
+    }
+
+    /** Whether its records would go straight into a history or an index, which only the cluster may write. */
+    default boolean writesDerived() {
+        if (this instanceof Import imports) return TableKind.of(imports.table()) instanceof TableKind.Derived;
+        return this instanceof Retry retry
+                && retry.stage().startsWith(Retry.DERIVING)
+                && TableKind.of(retry.stage().substring(Retry.DERIVING.length())) instanceof TableKind.Derived;
     }
 }

@@ -39,6 +39,48 @@ public sealed interface TableKind {
         }
     }
 
+    /** A table that the cluster derives from a job's table, and that nobody else writes. */
+    sealed interface Derived extends TableKind {
+        /** The table that it is derived from. */
+        String table();
+
+        String name();
+    }
+
+    /** The past changes of each of that table's rows, under the row's key. */
+    record History(String table) implements Derived {
+        private static final String SUFFIX = ":history:log";
+
+        @Override
+        public String name() {
+            return table + SUFFIX;
+        }
+    }
+
+    /** The keys of that table's rows, by the value of that field. */
+    record Index(String table, String field) implements Derived {
+        private static final String INFIX = ":index:";
+
+        @Override
+        public String name() {
+            return table + INFIX + field;
+        }
+
+        public Fill fill() {
+            return new Fill(table, "by:" + field);
+        }
+    }
+
+    /** How far that flow of the table's changes has got with the rows that existed before the flow. */
+    record Fill(String table, String flow) implements Derived {
+        private static final String INFIX = ":fill:";
+
+        @Override
+        public String name() {
+            return table + INFIX + flow;
+        }
+    }
+
     /** A table that was dropped, or that a restore replaced. It is there only to keep its number from being used again. */
     record Replaced(String formerName) implements TableKind {
         /** The catalog's version and a colon follow it, and then the former name. */
@@ -56,6 +98,11 @@ public sealed interface TableKind {
         int colon = name.indexOf(':');
         if (name.startsWith(Panes.INFIX, colon))
             return new Panes(name.substring(0, colon), name.substring(colon + Panes.INFIX.length()));
+        if (name.startsWith(History.SUFFIX, colon)) return new History(name.substring(0, colon));
+        if (name.startsWith(Index.INFIX, colon))
+            return new Index(name.substring(0, colon), name.substring(colon + Index.INFIX.length()));
+        if (name.startsWith(Fill.INFIX, colon))
+            return new Fill(name.substring(0, colon), name.substring(colon + Fill.INFIX.length()));
         if (name.startsWith(Replaced.PREFIX))
             return new Replaced(name.substring(name.indexOf(':', Replaced.PREFIX.length()) + 1));
         return name.startsWith(Log.PREFIX) ? new Log(name.substring(Log.PREFIX.length())) : new Unknown();
@@ -66,10 +113,10 @@ public sealed interface TableKind {
         return new Held(name.substring(0, infix), name.substring(infix + Held.INFIX.length()));
     }
 
-    /** Whether this table's rows are on their way into the rows of the same keys in that table. */
-    default boolean feeds(String table) {
+    /** Whether this table's rows belong to the rows of the same keys in that table, and so must go when those are erased. */
+    default boolean belongsTo(String table) {
         return (this instanceof Held held && held.table.equals(table))
-                || (this instanceof Panes panes && panes.table.equals(table));
+                || (this instanceof Panes panes && panes.table.equals(table)) || (this instanceof History history && history.table.equals(table));
     }
 
     /** Whether that table is a window's, or was until it was dropped or replaced. */
@@ -82,5 +129,17 @@ public sealed interface TableKind {
     static boolean holdsRecords(String name) {
         TableKind kind = of(name);
         return (kind instanceof Replaced replaced ? of(replaced.formerName()) : kind) instanceof Held;
+    }
+
+    /** Whether that table was an index or a fill that a later job lacked. The engine deletes its rows. */
+    static boolean isAbandoned(String name) {
+        if (!(of(name) instanceof Replaced replaced)) return false;
+        TableKind former = of(replaced.formerName());
+        return former instanceof Index || former instanceof Fill;
+    }
+
+    /** The name of the table whose rights cover this one. */
+    static String guardedAs(String name) {
+        return of(name) instanceof Derived derived ? derived.table() : name;
     }
 }

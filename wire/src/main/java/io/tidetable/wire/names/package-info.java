@@ -1,2 +1,2 @@
-/** What jobs and deploys declare of the names in a source's events. */
+/** What jobs and deploys declare of the names in a source's events, and of a table's fields. */
 package io.tidetable.wire.names;

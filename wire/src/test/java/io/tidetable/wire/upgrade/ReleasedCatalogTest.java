@@ -1,5 +1,6 @@
 package io.tidetable.wire.upgrade;
 
+import io.tidetable.wire.names.Derivations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Catalog;
@@ -55,8 +56,7 @@ class ReleasedCatalogTest {
                         Feeds.NONE,
                         false,
                         Map.of(),
-                        List.of(),
-                        Map.of()));
+                        List.of(), Map.of(), Derivations.NONE));
         var timers = new TimerDates(TimerDates.Kind.NAMED, Map.of("t.due", 10L), 0, 13, new TimerDates.Gap(11, 12));
         assertThat(catalog.times()).isEqualTo(new DeployTimes(timers, Map.of("t", 14L), Map.of("output:o", 15L), 9000));
     }

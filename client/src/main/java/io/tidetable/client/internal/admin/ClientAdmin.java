@@ -260,11 +260,11 @@ public final class ClientAdmin implements Admin {
         return DroppedTables.remainsOf(client.map().catalog(), table);
     }
 
-    /** Empties dropped tables. The records that waited in event time, and the panes of windows, do not count as rows. */
+    /** Empties dropped tables. Waiting records, the panes of windows and histories do not count as rows. */
     private long free(List<String> dropped, LongConsumer progress) {
         long rows = 0;
         for (String table : dropped) {
-            if (TableKind.holdsRecords(table) || TableKind.holdsPanes(table)) deleteRows(table, List.of(), none -> {});
+            if (TableKind.of(table) instanceof TableKind.Replaced was && Catalog.isBuiltIn(was.formerName())) deleteRows(table, List.of(), none -> {});
             else rows += deleteRows(table, List.of(), progress);
         }
         return rows;

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
@@ -62,7 +63,7 @@ final class Deletions {
         rows.addAll(inDroppedTables(named));
         rows.addAll(named);
         session.sync();
-        int existed = existing(List.copyOf(rows)).size();
+        int existed = existing(rows.stream().filter(row -> !(TableKind.of(row.table()) instanceof TableKind.History)).toList()).size();
         // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
         // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
         int passesLeft = client.map().catalog().tables().size();
@@ -80,6 +81,7 @@ final class Deletions {
         while (true) {
             boolean deletesLetters = !traces.ownLetters().isEmpty();
             delete(traces.ownLetters());
+            forEach(traces.unindexed(), row -> dispatcher.submit(new ErasingDelete(dispatcher, row)));
             letters += traces.ownLetters().size();
             forEach(own, row -> dispatcher.submit(new ErasingDelete(dispatcher, row)));
             session.sync();
@@ -91,7 +93,7 @@ final class Deletions {
             // A resend that has read a letter before it went would still apply it.
             if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
             else if (passesLeft-- == 0
-                    || (traces.ownLetters().isEmpty() && existing(own).isEmpty())) break;
+                    || (traces.ownLetters().isEmpty() && traces.unindexed().isEmpty() && existing(own).isEmpty())) break;
         }
 
         List<KeyHolder> holders =
@@ -195,20 +197,20 @@ final class Deletions {
         return RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure");
     }
 
-    /** The keys of an output's rows are numbers of its own. */
+    /** The keys of an output's rows are numbers of its own. A derived table has a key only as long as its table does, or for that table's sake. */
     private List<RowKey> inEveryTable(Set<RowKey> rows) {
         return client.map().catalog().tables().stream()
-                .filter(table -> !Outputs.isLog(table.name()))
+                .filter(table -> !Outputs.isLog(table.name()) && !(table.kind() instanceof TableKind.Derived))
                 .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
                 .distinct()
                 .toList();
     }
 
-    /** The records that wait to be folded into those rows, and what their windows keep. */
+    /** The records that wait to be folded into those rows, and what their windows and histories keep. */
     private List<RowKey> heldFor(List<RowKey> rows) {
         return client.map().catalog().tables().stream()
                 .flatMap(table -> rows.stream()
-                        .filter(row -> table.kind().feeds(row.table()))
+                        .filter(row -> table.kind().belongsTo(row.table()))
                         .map(row -> new RowKey(table.name(), row.key())))
                 .toList();
     }

@@ -32,7 +32,7 @@ import java.util.regex.Pattern;
  */
 final class LetterOwners {
     private static final String UPDATE_STAGE = "(update)";
-    private static final Pattern CHANGES_STAGE = Pattern.compile("\\(changes of (.+)\\)");
+    private static final Pattern CHANGES_STAGE = Pattern.compile("\\(changes of ([^.]+).*\\)");
 
     /** The update itself has only its table's number, which a restore may have given to another. */
     private static final Pattern UPDATED_TABLE = Pattern.compile("did not change table '([^']+)'");

@@ -1,5 +1,7 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.wire.derived.IndexRows;
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Snapshot;
@@ -18,12 +20,13 @@ import java.util.stream.Collectors;
  * What holds the keys of some erased rows in places that a read of those keys does not reach.
  *
  * @param ownLetters the dead letters of those rows, which go with them
+ * @param unindexed the rows that list one of the keys, in indexes that the job no longer has and that are not empty yet
  * @param namedLetters the keys of the letters that only hold a key's bytes. They may be anyone's, and so stay.
  * @param tables those in which a key was found
  * @param resends shows whether a resend may hold letters in its memory
  */
-record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> tables, ResendStream resends) {
-    static final Traces NONE = new Traces(List.of(), List.of(), Set.of(), ResendStream.UNUSED);
+record Traces(List<RowKey> ownLetters, List<RowKey> unindexed, List<String> namedLetters, Set<String> tables, ResendStream resends) {
+    static final Traces NONE = new Traces(List.of(), List.of(), List.of(), Set.of(), ResendStream.UNUSED);
 
     private static final int SCAN_THREADS = 4;
 
@@ -56,6 +59,17 @@ record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> ta
                             if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
                         }));
         }
-        return new Traces(List.copyOf(own), List.copyOf(others), tables, ResendStream.in(snapshot));
+        return new Traces(List.copyOf(own), unindexed(snapshot, keys), List.copyOf(others), tables, ResendStream.in(snapshot));
+    }
+
+    private static List<RowKey> unindexed(Snapshot snapshot, Set<ByteBuffer> keys) {
+        Queue<RowKey> found = new ConcurrentLinkedQueue<>();
+        for (Catalog.Table table : snapshot.catalog().tables())
+            if (table.kind() instanceof TableKind.Replaced replaced && TableKind.of(replaced.formerName()) instanceof TableKind.Index)
+                snapshot.scan(table.name(), SCAN_THREADS, page -> page.forEach((value, row) -> {
+                    if (IndexRows.keysIn(row.getBytes(IndexRows.KEYS)).stream().map(ByteBuffer::wrap).anyMatch(keys::contains))
+                        found.add(new RowKey(table.name(), value));
+                }));
+        return List.copyOf(found);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.read;
 
+import io.tidetable.client.internal.derived.KnownFacts;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.Schema;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadLists {
     private final Dispatcher dispatcher;
+    private final KnownFacts known = new KnownFacts();
     private final EpochSpread spread;
     private final EpochTicks ticks;
     private final EpochSpread reveals;
@@ -103,5 +105,9 @@ public final class ReadLists {
         }
         for (OwnerList list; (list = unsent.poll()) != null; )
             if (dispatcher.isHome(list.owner())) dispatcher.loop().execute(list::askHome);
+    }
+
+    public KnownFacts known() {
+        return known;
     }
 }

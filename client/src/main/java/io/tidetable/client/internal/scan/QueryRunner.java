@@ -1,5 +1,10 @@
 package io.tidetable.client.internal.scan;
 
+import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.List;
+import io.tidetable.client.internal.derived.IndexLookup;
+import io.tidetable.client.internal.derived.DerivedReads;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
@@ -9,7 +14,7 @@ import io.tidetable.wire.Reply;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** Checks a query and chooses its epoch. {@link TopQuery} answers one with an order, and {@link Lister} any other. */
+/** Checks a query and chooses its epoch. {@link TopQuery} answers one with an order, {@link IndexLookup} one that an index can, and {@link Lister} any other. */
 public final class QueryRunner {
     private QueryRunner() {}
 
@@ -17,7 +22,7 @@ public final class QueryRunner {
      * @param keep a further filter of an unordered query's rows, which runs in the client
      * @param leastEpoch what the caller's session needs
      */
-    public static Listing answer(QueryCalls calls, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
+    public static Listing answer(QueryCalls calls, DerivedReads derived, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
         if (query.limit() < 1 || query.limit() > Listing.MOST_ROWS)
             throw RefusedException.invalid("a page has 1 to " + Listing.MOST_ROWS + " rows, not " + query.limit());
         if (query.order().isPresent() && query.cursor() != Listing.NO_CURSOR)
@@ -25,7 +30,7 @@ public final class QueryRunner {
         while (true) {
             Reply.ClusterMap before = calls.topology().map();
             try {
-                Listing page = byKnownSchema(calls, query, keep, leastEpoch);
+                Listing page = byKnownSchema(calls, derived, query, keep, leastEpoch);
                 // The epoch was chosen for the table of that number, and the name may have gone to a new table since.
                 if (numberOf(query, before) == numberOf(query, calls.topology().map())) return page;
             } catch (RefusedException e) {
@@ -44,10 +49,33 @@ public final class QueryRunner {
     }
 
     private static Listing byKnownSchema(
-            QueryCalls calls, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
+            QueryCalls calls, DerivedReads derived, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
         LongSupplier acknowledged = () -> Math.max(leastEpoch, acknowledgedEpoch(calls, query.table()));
+        Optional<IndexLookup> lookup = lookUp(calls, derived, query);
+        if (lookup.isPresent()) {
+            try {
+                return lookup.get().answer(keep, query.byIndex() && !query.synced() ? leastEpoch : acknowledged.getAsLong());
+            } catch (IndexLookup.Unanswered e) {
+                if (query.byIndex()) throw e.refusal();
+            }
+        }
         if (query.order().isEmpty()) return Lister.page(calls, query, keep, acknowledged);
         return TopQuery.answer(calls, query, query.synced() ? acknowledged.getAsLong() : leastEpoch);
+    }
+
+    private static Optional<IndexLookup> lookUp(QueryCalls calls, DerivedReads derived, Query query) {
+        Supplier<Optional<IndexLookup>> find = () -> {
+            ResolvedQuery resolved = ResolvedQuery.of(query, calls.topology());
+            return IndexLookup.of(derived, query, resolved.selection().where(), resolved.shown());
+        };
+        Optional<IndexLookup> known = find.get();
+        if (known.isPresent() || !query.byIndex()) return known;
+        // A deploy may have added the index.
+        calls.fetchMap(0);
+        return Optional.of(find.get()
+                .orElseThrow(() -> RefusedException.invalid(
+                        "by takes FIELD:VALUE, with a value that is neither empty nor 0, and goes with no order or cursor. The indexed fields of '%s' are %s"
+                                .formatted(query.table(), calls.topology().map().catalog().derivations().indexed().getOrDefault(query.table(), List.of())))));
     }
 
     /** An epoch that shows all that has been acknowledged for the table. The newest will do, unless updates of the table wait. */

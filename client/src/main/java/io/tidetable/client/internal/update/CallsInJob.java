@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.update;
 
+import io.tidetable.client.internal.derived.DerivedReads;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
@@ -171,11 +172,21 @@ final class CallsInJob {
         boolean needsLease = options.pooled() || options.updates() == ReadOptions.Updates.OWN;
         Listing page = QueryRunner.answer(
                 new QueryCalls(dispatcher, () -> deadline, needsLease),
+ derived(deadline),
                 asked,
                 keep,
                 state.leastEpoch(query.table()::equals));
         var unused = observe(page.epoch());
         return page;
+    }
+
+    DerivedReads derived(Deadline deadline) {
+        return new DerivedReads(
+                dispatcher,
+                deadline,
+                (reads, least, arrived) -> start(
+                        reads, Math.max(least, state.leastEpoch(reads)), deadline, read -> read.watchedBy(arrived)),
+                lists.known());
     }
 
     CompletableFuture<Saved> write(Update update, boolean async, Deadline deadline) {

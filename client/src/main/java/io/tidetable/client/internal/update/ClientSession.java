@@ -1,5 +1,8 @@
 package io.tidetable.client.internal.update;
 
+import java.util.function.BiFunction;
+import io.tidetable.client.internal.derived.HistoryRead;
+import io.tidetable.client.History;
 import io.tidetable.client.Futures;
 import io.tidetable.client.JobId;
 import io.tidetable.client.Listing;
@@ -211,13 +214,29 @@ public final class ClientSession implements Session {
 
     /** @param keep a further filter of an unordered query's rows, which runs in the client */
     public Listing query(Query query, Predicate<Listing.Entry> keep) {
-        List<String> tables = List.of(query.table());
+        return blocking(query.table(), (there, deadline) -> there.query(query, keep, deadline));
+    }
+
+    @Override
+    public History history(RowKey key) {
+        return blocking(key.table(), (there, deadline) -> HistoryRead.of(there.derived(deadline), key, 0)).history();
+    }
+
+    @Override
+    public ReadResult getAsOf(RowKey key, long timeMillis, List<String> fields) {
+        return blocking(key.table(), (there, deadline) -> HistoryRead.of(there.derived(deadline), key, timeMillis))
+                .asOf(timeMillis, fields);
+    }
+
+    /** Runs a read of several steps on the caller's thread, in the job of its table. */
+    private <T> T blocking(String table, BiFunction<CallsInJob, Deadline, T> read) {
+        List<String> tables = List.of(table);
         Deadline deadline = Deadline.after(timeout);
         for (boolean first = true; ; first = false) {
             ClientSession there = dispatcher.await(
                     () -> inJobOf(tables, deadline, synced((found, left) -> CompletableFuture.completedFuture(found))));
             try {
-                return there.calls.query(query, keep, deadline);
+                return read.apply(there.calls, deadline);
             } catch (RefusedException e) {
                 if (!first || !there.choosesAgain(tables)) throw e;
             }

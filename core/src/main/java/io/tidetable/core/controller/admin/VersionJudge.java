@@ -122,7 +122,7 @@ final class VersionJudge {
                                 .toList(),
                         next.dropped())
                 .withCopies(before, next.catalog())
-                .withWindows(before, next.catalog());
+                .withDerived(before, next.catalog());
         if (!SourcePlanner.pastOf(state).hadInput() && duties.isAnotherJob()) return Optional.empty();
         // A restore or a table's drop runs a job again that has run, and takes no flags.
         if (next.kind() == NextVersion.Kind.DEPLOY || next.kind() == NextVersion.Kind.ROLLBACK)

@@ -94,7 +94,7 @@ public final class InputAdmission {
                 || state.arrears().any()
                 || state.purges().awaitsRequestIds();
         Catalog catalog = state.job().catalog();
-        boolean needsTime = catalog.hasTimers() || catalog.rowsMayExpire();
+        boolean needsTime = catalog.hasOwnWork();
         FeedGate gate = FeedGate.of(state);
         Predicate<ToController.Range> takes = range -> !FeedGate.isOutdated(range.stream(), range.state(), state)
                 && (gate.passesRecords(range.stream())

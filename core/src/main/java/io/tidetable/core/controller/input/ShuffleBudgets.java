@@ -184,13 +184,17 @@ final class ShuffleBudgets {
         if (!lack.isEmpty()) foundNoRoom(opened, lack, nowNanos);
         else if (opened.kind == Work.SAVED
                 && lastDueRound == ShuffleBudget.ALL_ROUNDS
-                && state.job().catalog().hasTimers()) trySavedWork(0);
+                && hasWorkInLaterRounds(state.job().catalog())) trySavedWork(0);
         else opened.overflowed();
+    }
+
+    private static boolean hasWorkInLaterRounds(Catalog catalog) {
+        return catalog.hasTimers() || !catalog.derivations().fills().isEmpty();
     }
 
     private void foundNoRoom(LargeWork work, String lack, long nowNanos) {
         Catalog catalog = state.job().catalog();
-        if (work.kind == Work.SAVED && (leftDueWork || !(catalog.hasTimers() || catalog.rowsMayExpire()))) {
+        if (work.kind == Work.SAVED && (leftDueWork || !catalog.hasOwnWork())) {
             work.blocksAllCommits(lack, nowNanos);
             return;
         }

@@ -25,6 +25,11 @@ public abstract class EncodedUpdates extends AbstractList<byte[]> {
     /** Moves the reader to one of the updates. */
     public abstract RowUpdateReader open(int index, RowUpdateReader reader);
 
+    /** The account that the node found to have sent one of the updates, or "" if that is not known. */
+    public String account(int index) {
+        return "";
+    }
+
     /** May bring some updates into the cache, with their misses overlapped. The caller must make some use of the result. */
     public int load(int first, int count) {
         return 0;

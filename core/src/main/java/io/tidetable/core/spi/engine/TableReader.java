@@ -18,6 +18,9 @@ public interface TableReader {
     /** Offers some rows from that rank on, and returns the rank to go on from. */
     long offer(TopRows.Order order, long rank, TopRows top);
 
+    /** Has it use and build hints for each value of that field, which the selection tests for one value. Call it before any search. */
+    default void rankWithin(int field) {}
+
     /** No row has a higher score. It is the largest long if the partition has no hints. */
     long highestScore(TopRows.Order order);
 

@@ -1,5 +1,6 @@
 package io.tidetable.engine.store.row;
 
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.TopRows;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Only the partition's writer changes the bounds.
  */
 public final class RankHints {
-    /** The hints of one order. */
+    /** In place of a group's field, for the hints of all rows. */
+    public static final int NO_GROUP = -1;
+
+    /** The hints of one order, for all rows or for each value of a field. */
     public static final class OfOrder {
         public final Scores scores;
 
@@ -19,6 +23,8 @@ public final class RankHints {
         private final int field;
 
         private final boolean descending;
+        private final int group;
+        private final @Nullable Groups groups;
         private volatile ScoreBounds bounds;
 
         /** The hints cover the keys of lower ranks. */
@@ -27,7 +33,9 @@ public final class RankHints {
         private long firstEpoch;
         private volatile boolean spent;
 
-        private OfOrder(Scores scores, int keeps) {
+        private OfOrder(Scores scores, int group, int keeps) {
+this.group = group;
+groups = group == NO_GROUP ? null : new Groups(scores.layout, group, keeps);
             this.scores = scores;
             field = scores.order.field();
             descending = scores.order.descending();
@@ -36,6 +44,10 @@ public final class RankHints {
 
         @SuppressWarnings("ReferenceEquality")
         public void note(int hash, long row) {
+            if (groups != null) {
+groups.note(hash, row, scores.of(row));
+return;
+}
             ScoreBounds before = bounds;
             ScoreBounds after = before.with(hash, scores.of(row));
             if (after != before) bounds = after;
@@ -43,7 +55,13 @@ public final class RankHints {
 
         /** Whether {@link #note} would keep the row. */
         public boolean wants(long row) {
-            return bounds.hasAllFrom(scores.of(row));
+            ScoreBounds own = groups == null ? bounds : groups.of(groups.idOf(row));
+            return own != null && own.hasAllFrom(scores.of(row));
+        }
+
+        /** Whether the bounds of the group with that id cover the row. */
+        public boolean covers(long groupId, long row) {
+            return groups == null || groups.idOf(row) == groupId;
         }
 
         public long builtTo() {
@@ -56,9 +74,10 @@ public final class RankHints {
             builtTo = rank;
         }
 
-        /** Null unless the hints cover all rows of that epoch. Any thread. */
-        public @Nullable ScoreBounds at(long epoch) {
-            return builtTo == KeyIndex.HASH_LIMIT && epoch >= firstEpoch ? bounds : null;
+        /** Null unless the hints cover all rows of that epoch and, if they have groups, of that group. Any thread. */
+        public @Nullable ScoreBounds at(long epoch, long groupId) {
+            if (builtTo != KeyIndex.HASH_LIMIT || epoch < firstEpoch) return null;
+            return groups == null ? bounds : groups.of(groupId);
         }
 
         /** Says that the rows have fallen below the floor, so that the next query builds the hints again. Any thread. */
@@ -80,19 +99,24 @@ public final class RankHints {
     }
 
     /** Any thread. */
-    public @Nullable OfOrder find(TopRows.Order order) {
+    public @Nullable OfOrder find(TopRows.Order order, int group) {
         for (OfOrder hints : orders)
-            if (hints.field == order.field() && hints.descending == order.descending()) return hints;
+            if (hints.field == order.field() && hints.descending == order.descending() && hints.group == group) return hints;
         return null;
     }
 
     /** The hints of that order, which start anew if they are spent or keep fewer rows. */
-    public OfOrder toBuild(Scores scores, int keeps) {
-        OfOrder found = find(scores.order);
+    public OfOrder toBuild(Scores scores, int group, int keeps) {
+        OfOrder found = find(scores.order, group);
         if (found != null && !found.spent && found.bounds.keeps >= keeps) return found;
-        OfOrder fresh = new OfOrder(scores, keeps);
+        OfOrder fresh = new OfOrder(scores, group, keeps);
         orders = Stream.concat(Arrays.stream(orders).filter(other -> !other.equals(found)), Stream.of(fresh))
                 .toArray(OfOrder[]::new);
         return fresh;
+    }
+
+    /** The id of the group that has that packed value. */
+    public static long groupId(FieldType type, byte[] value) {
+        return Groups.idOf(type, value);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.engine.store.row;
 
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.TopRows;
@@ -38,6 +39,14 @@ public final class Scores {
         int form = Version.form(row);
         if (!layout.isInTail(order.field()) || order.field() >= Version.fieldCount(form)) return NO_TEXT;
         return Memory.read(tail(row, form), Memory.getInt(row + Version.fieldsOffset(form) + offset));
+    }
+
+    /** The same number for rows with the same value, unless the field is a double or a vector. See {@link Groups#idOf}. */
+    long identity(long row) {
+        if (!layout.isInTail(order.field())) return of(row) ^ flip;
+        int form = Version.form(row);
+        int length = order.field() < Version.fieldCount(form) ? Memory.getInt(row + Version.fieldsOffset(form) + offset) : 0;
+        return length == 0 ? 0 : KeyHash.of(tail(row, form), length);
     }
 
     private long ofOther(long row, int form) {

@@ -1,5 +1,6 @@
 package io.tidetable.examples.windows;
 
+import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -32,7 +33,6 @@ public final class Windows implements Job {
         hour.sum("watch_ms_1h", watchMs);
         hour.distinct("viewers_1h", viewer);
         hour.where(event -> event.get(type) == Type.WATCH).quantile("watch_ms_p95_1h", watchMs, 0.95);
-        videos.bool("blocked");
-        videos.integer("label");
+        videos.keepHistory(ofDays(30), videos.bool("blocked"), videos.integer("label"));
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.tools.backup.save;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.ClientOptions;
@@ -39,6 +41,9 @@ import java.util.stream.Collectors;
 
 /** Saves one job at one epoch, but for its manifest. */
 public final class JobSaver {
+    private static final Duration FILL_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration FILL_PAUSE = Duration.ofSeconds(1);
+
     private final Tidetable job;
     private final ClientOptions options;
     private final Crew crew;
@@ -92,7 +97,21 @@ public final class JobSaver {
     Saved save(Optional<BackupParts> last) throws IOException {
         ExpiredRows.requireKnown(job.map().catalog());
         int versionBefore = job.admin().job().version();
-        return job.withSnapshot(snapshot -> save(snapshot, versionBefore, last));
+        long deadline = System.nanoTime() + FILL_PATIENCE.toNanos();
+        while (true) {
+            Optional<Saved> saved = job.withSnapshot(snapshot ->
+                    isFilled(snapshot, deadline) ? Optional.of(save(snapshot, versionBefore, last)) : Optional.empty());
+            if (saved.isPresent()) return saved.get();
+            LockSupport.parkNanos(FILL_PAUSE.toNanos());
+        }
+    }
+
+    /** A walk's place in each partition would mean nothing in a cluster with other partitions. */
+    private static boolean isFilled(Snapshot snapshot, long deadlineNanos) throws IOException {
+        Map<String, Integer> unfinished = snapshot.unfinishedFills();
+        if (unfinished.isEmpty() || System.nanoTime() - deadlineNanos < 0) return unfinished.isEmpty();
+        throw new IOException("the job is still taking existing rows into a new index or derived table, and has reached these percentages: "
+                + unfinished + ". Run this again when it has finished");
     }
 
     private Saved save(Snapshot snapshot, int versionBefore, Optional<BackupParts> last) throws IOException {

@@ -1,0 +1,8 @@
+package io.tidetable.system.derived;
+
+
+class MeetingsInMainTest extends Meetings {
+    MeetingsInMainTest() {
+        super("main");
+    }
+}

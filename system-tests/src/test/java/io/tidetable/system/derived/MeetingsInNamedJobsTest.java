@@ -1,0 +1,8 @@
+package io.tidetable.system.derived;
+
+
+class MeetingsInNamedJobsTest extends Meetings {
+    MeetingsInNamedJobsTest() {
+        super("club");
+    }
+}
