@@ -109,6 +109,14 @@ class IngestCommandTest extends LedgerCluster {
         assertThat(row("csv-ann").get("note").asString()).isEqualTo("a;b");
         assertThat(row("flat-bob").get("sum").asLong()).isEqualTo(7);
 
+        run("import", "totals", file("note,sum\nboth-cy,3\n"), "--key", "note").json();
+        run("import", "totals", file("{\"sum\": 4711}\n"), "--key", "sum").json();
+        assertThat(row("both-cy").get("note").asString()).isEqualTo("both-cy");
+        assertThat(row("both-cy").get("sum").asLong()).isEqualTo(3);
+        assertThat(row("4711").get("sum").asLong()).isEqualTo(4711);
+        Run pointed = run("import", "totals", file("id,sum\n4711.0,1\n"), "--key", "id");
+        assertThat(pointed.err()).contains("another key than the whole number");
+
         Path parquet = folder.resolve("totals.parquet");
         long rows = run("export", "totals", "-o", folder.resolve("totals.jsonl"))
                 .json()

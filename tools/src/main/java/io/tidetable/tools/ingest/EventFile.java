@@ -63,7 +63,18 @@ public final class EventFile {
 
     /** Reads a finished file for a table's import source, whose first field is the key. */
     public void readRows(String file, String keyColumn, Spool spool, Remarks remarks) throws IOException {
-        Schema names = asNamedInFile(spool.source(), keyColumn);
+        Schema source = spool.source();
+        String key = source.fields().getFirst().name();
+        if (columns.containsKey(key))
+            throw new IllegalArgumentException("name the key's column with --key, and not with --column");
+        Map<String, String> all = new LinkedHashMap<>(columns);
+        all.put(key, keyColumn);
+        for (Catalog.Field field : source.fields().subList(1, source.fields().size())) {
+            if (!columns.getOrDefault(field.name(), field.name()).equals(keyColumn)) continue;
+            all.put(field.name(), field.name() + " (the key)");
+            spool.fillFromKey(source.field(field.name()));
+        }
+        Schema names = asNamedInFile(source, all);
         options.read(file, input -> read(input, names, spool, remarks, LineListener.NONE));
     }
 
@@ -135,14 +146,6 @@ public final class EventFile {
         fields.set(
                 number,
                 new Catalog.Field(name, field.type(), field.size(), field.choices(), field.least(), field.required()));
-    }
-
-    private Schema asNamedInFile(Schema source, String keyColumn) {
-        if (columns.containsKey(source.fields().getFirst().name()))
-            throw new IllegalArgumentException("name the key's column with --key, and not with --column");
-        Map<String, String> all = new LinkedHashMap<>(columns);
-        all.put(source.fields().getFirst().name(), keyColumn);
-        return asNamedInFile(source, all);
     }
 
     private static Schema asNamedInFile(Schema source, Map<String, String> columns) {

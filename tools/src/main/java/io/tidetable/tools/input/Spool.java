@@ -61,6 +61,7 @@ public final class Spool implements AutoCloseable {
     private final FileChannel file;
     private final DataOutputStream out;
     private final BitSet named = new BitSet();
+    private final BitSet fromKey = new BitSet();
     private long records;
     private boolean makesChanges = true;
     private DeadlineRule rule = (_, _, _, _) -> true;
@@ -122,13 +123,24 @@ public final class Spool implements AutoCloseable {
     public void add(EventBatch batch) throws IOException {
         if (batch.count() == 0) return;
         try {
-            out.writeInt(batch.sizeBytes());
-            out.write(batch.toBytes());
+            byte[] bytes = fromKey.isEmpty() ? batch.toBytes() : KeyCopies.in(batch.toBytes(), source, fromKey);
+            out.writeInt(bytes.length);
+            out.write(bytes);
         } catch (IOException e) {
             throw unwritten(e);
         }
         records += batch.count();
         batch.moveNamedTo(named);
+    }
+
+    /** For rows whose key's column is that field's too. */
+    public void fillFromKey(int field) {
+        fromKey.set(field);
+        named.set(field);
+    }
+
+    public boolean isFilledFromKey(String field) {
+        return fromKey.get(source.field(field));
     }
 
     /** The input has a column for that field, although its cells may all be empty. */

@@ -69,7 +69,7 @@ public final class Recipes implements Job {
                 .keyBy(key);
         byKey.combine((_, _) -> {}).fold("place", trends, (play, row, _) -> row.set(country, play, playedIn));
         Span hour = Span.sliding(Duration.ofHours(1), Duration.ofMinutes(1));
-        trends.rankBy(byKey.window("hour", trends, hour).count("plays_1h"));
+        trends.rankBy(byKey.window("hour", trends, hour).count("plays_1h"), country);
     }
 
     private static void minutes(JobBuilder job, Plays plays) {
