@@ -1,6 +1,5 @@
 package io.tidetable.cli;
 
-import io.tidetable.cli.data.HistoryCommand;
 import io.tidetable.cli.admin.AcceptClockCommand;
 import io.tidetable.cli.admin.AcceptReplayCommand;
 import io.tidetable.cli.admin.DrainCommand;
@@ -21,6 +20,7 @@ import io.tidetable.cli.data.ExportCommand;
 import io.tidetable.cli.data.ExtractCommand;
 import io.tidetable.cli.data.FollowCommand;
 import io.tidetable.cli.data.GetCommand;
+import io.tidetable.cli.data.HistoryCommand;
 import io.tidetable.cli.data.ImportCommand;
 import io.tidetable.cli.data.IngestCommand;
 import io.tidetable.cli.data.QueryCommand;
@@ -71,7 +71,7 @@ public final class Main {
             StatusCommand.class,
             GetCommand.class,
             WatchCommand.class,
-HistoryCommand.class,
+            HistoryCommand.class,
             QueryCommand.class,
             UpdateCommand.class,
             IngestCommand.class,

@@ -1,7 +1,7 @@
 package io.tidetable.client;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one row's kept fields, newest first.

@@ -28,7 +28,15 @@ public record Query(
         boolean byIndex) {
     public static final int DEFAULT_LIMIT = 100;
 
-    public Query(String table, List<Where> where, byte[] keyPrefix, Optional<String> order, int limit, Optional<List<String>> chosenFields, long cursor, boolean synced) {
+    public Query(
+            String table,
+            List<Where> where,
+            byte[] keyPrefix,
+            Optional<String> order,
+            int limit,
+            Optional<List<String>> chosenFields,
+            long cursor,
+            boolean synced) {
         this(table, where, keyPrefix, order, limit, chosenFields, cursor, synced, false);
     }
 
@@ -41,7 +49,8 @@ public record Query(
                 DEFAULT_LIMIT,
                 Optional.empty(),
                 Listing.NO_CURSOR,
-                false, false);
+                false,
+                false);
     }
 
     /** Adds a test that rows must pass, in the form of {@link Where#parse}. */
@@ -58,7 +67,8 @@ public record Query(
                 limit,
                 chosenFields,
                 cursor,
-                synced, byIndex);
+                synced,
+                byIndex);
     }
 
     /**
@@ -89,7 +99,8 @@ public record Query(
 
     /** The rows get only these chosenFields, in the table's order. */
     public Query fields(List<String> names) {
-        return new Query(table, where, keyPrefix, order, limit, Optional.of(List.copyOf(names)), cursor, synced, byIndex);
+        return new Query(
+                table, where, keyPrefix, order, limit, Optional.of(List.copyOf(names)), cursor, synced, byIndex);
     }
 
     /** Asks for the page that follows the one with this {@link Listing#cursor}. */

@@ -1,6 +1,5 @@
 package io.tidetable.client;
 
-import java.util.Map;
 import io.tidetable.client.internal.derived.FillProgress;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
@@ -8,6 +7,7 @@ import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

@@ -1,16 +1,14 @@
 package io.tidetable.testkit;
 
-import io.tidetable.wire.derived.IndexRows;
-import io.tidetable.wire.kind.TableKind;
-import io.tidetable.client.internal.derived.RowPast;
-import io.tidetable.client.History;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.History;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Update;
+import io.tidetable.client.internal.derived.RowPast;
 import io.tidetable.core.spi.engine.OutputDeadline;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.engine.OffHeapEngine;
@@ -24,8 +22,10 @@ import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.FieldAnswers;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.OutputFloors;
+import io.tidetable.wire.derived.IndexRows;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.kind.TableKind;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -204,7 +204,11 @@ public final class JobTester implements AutoCloseable {
         if (entry == null) return List.of();
         List<byte[]> keys = IndexRows.keysIn(entry.getBytes(IndexRows.KEYS));
         if (keys.isEmpty()) throw new IllegalStateException("the value has had more rows than an index lists");
-        return keys.stream().map(key -> new String(key, StandardCharsets.UTF_8)).filter(rows(table)::containsKey).sorted().toList();
+        return keys.stream()
+                .map(key -> new String(key, StandardCharsets.UTF_8))
+                .filter(rows(table)::containsKey)
+                .sorted()
+                .toList();
     }
 
     /** The records of an output that are still kept, in the order of their epochs, and one key's in the order made. */

@@ -1,9 +1,8 @@
 package io.tidetable.testkit;
 
-import io.tidetable.wire.RowUpdateReader;
-import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.scan.OutputShard;
+import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.OutputDeadline;
@@ -17,6 +16,7 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.Comparator;

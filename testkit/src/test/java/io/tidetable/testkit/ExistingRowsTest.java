@@ -1,23 +1,23 @@
 package io.tidetable.testkit;
 
-import org.junit.jupiter.api.Test;
-import java.time.Instant;
-import java.util.Random;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import io.tidetable.client.Update;
-import io.tidetable.client.Row;
-import io.tidetable.api.Table;
-import io.tidetable.api.StringField;
-import io.tidetable.api.JobBuilder;
-import io.tidetable.api.Job;
-import io.tidetable.api.Changes;
 import static java.time.Duration.ofMinutes;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.Changes;
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
+import io.tidetable.client.Row;
+import io.tidetable.client.Update;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 /** Derived tables and indexes that start from a table's existing rows, while those rows keep changing. */
 class ExistingRowsTest {
@@ -40,7 +40,8 @@ class ExistingRowsTest {
                 .keyBy(key)
                 .fold("join", accounts, (move, row, _) -> row.set(team, move, to));
         if (job.intParameter("index", 0) == 1) accounts.index(team).index(number);
-        if (job.intParameter("sizes", 0) == 1) countTeams(job, accounts.changesWithExistingRows("sizes"), team, "sizes");
+        if (job.intParameter("sizes", 0) == 1)
+            countTeams(job, accounts.changesWithExistingRows("sizes"), team, "sizes");
         if (job.intParameter("plain", 0) == 1) countTeams(job, accounts.changes(), team, "growth");
     };
 
@@ -74,7 +75,9 @@ class ExistingRowsTest {
 
     private static Map<String, List<String>> members(JobTester job) {
         Map<String, List<String>> teams = new TreeMap<>();
-        job.rows("accounts").forEach((key, row) -> teams.computeIfAbsent(row.getString("team"), _ -> new ArrayList<>()).add(key));
+        job.rows("accounts")
+                .forEach((key, row) -> teams.computeIfAbsent(row.getString("team"), _ -> new ArrayList<>())
+                        .add(key));
         teams.remove("");
         return teams;
     }
@@ -96,7 +99,8 @@ class ExistingRowsTest {
         try (var job = new JobTester(ACCOUNTS)) {
             for (int row = 0; row < 6000; row++) {
                 join(job, "a" + row, random.nextInt(20) + PADDING);
-                if (row % 1000 == 999) job.advance(ofMinutes(row < 2000 ? 2 : 0)).runEpoch();
+                if (row % 1000 == 999)
+                    job.advance(ofMinutes(row < 2000 ? 2 : 0)).runEpoch();
             }
             job.deploy(ACCOUNTS, Map.of("index", "1", "sizes", "1"));
 
@@ -115,7 +119,8 @@ class ExistingRowsTest {
             // A delete has an expiry reported at once, for which the sweep would take many epochs.
             Set<String> live = job.rows("accounts").keySet();
             for (int row = 0; row < 7000; row++)
-                if (!live.contains("a" + row)) job.update(Update.of("accounts", "a" + row).delete());
+                if (!live.contains("a" + row))
+                    job.update(Update.of("accounts", "a" + row).delete());
             job.runEpoch();
 
             Map<String, List<String>> members = members(job);
@@ -125,14 +130,18 @@ class ExistingRowsTest {
             assertThat(job.rows("accounts")).hasSizeBetween(4000, 5500);
             assertThat(counted(job, "sizes", "size").values()).containsExactlyElementsOf(sizes.values());
             assertThat(counted(job, "accounts:index:team", "rows").values()).containsExactlyElementsOf(sizes.values());
-            members.forEach((team, keys) -> assertThat(job.keysBy("accounts", "team", team)).isEqualTo(keys));
+            members.forEach((team, keys) ->
+                    assertThat(job.keysBy("accounts", "team", team)).isEqualTo(keys));
         }
     }
 
     @Test
     void theTablesPlainChangesGetNoExistingRowAndNoFlowSuffersFromAnothersFailure() {
         try (var job = new JobTester(ACCOUNTS, Map.of("plain", "1"))) {
-            join(job, "ann", "red").runEpoch().deploy(ACCOUNTS, Map.of("sizes", "1", "index", "1")).runEpoch();
+            join(job, "ann", "red")
+                    .runEpoch()
+                    .deploy(ACCOUNTS, Map.of("sizes", "1", "index", "1"))
+                    .runEpoch();
             join(job, "bob", "poison").runEpoch();
 
             assertThat(counted(job, "growth", "size")).isEqualTo(Map.of("red", 1L));
@@ -147,9 +156,14 @@ class ExistingRowsTest {
     @Test
     void anIndexThatComesBackStartsAnewAndTheOldOneIsFreed() {
         try (var job = new JobTester(ACCOUNTS, Map.of("index", "1"))) {
-            join(job, "ann", "red").update(Update.of("accounts", "ann").set("number", -7)).runEpoch();
+            join(job, "ann", "red")
+                    .update(Update.of("accounts", "ann").set("number", -7))
+                    .runEpoch();
             job.deploy(ACCOUNTS, Map.of("index", "0"));
-            join(job, "ann", "blue").runEpoch().deploy(ACCOUNTS, Map.of("index", "1")).runEpoch();
+            join(job, "ann", "blue")
+                    .runEpoch()
+                    .deploy(ACCOUNTS, Map.of("index", "1"))
+                    .runEpoch();
 
             assertThat(job.keysBy("accounts", "team", "red")).isEmpty();
             assertThat(job.keysBy("accounts", "team", "blue")).containsExactly("ann");
@@ -164,9 +178,11 @@ class ExistingRowsTest {
             join(job, "ann", "red").runEpoch();
             job.deploy(ACCOUNTS, Map.of("sizes", "0"), Set.of("writers:sizes", "changes:accounts"));
 
-            assertThatThrownBy(() -> job.deploy(ACCOUNTS, Map.of("sizes", "1"))).hasMessageEndingWith("--drop existing:accounts.sizes");
+            assertThatThrownBy(() -> job.deploy(ACCOUNTS, Map.of("sizes", "1")))
+                    .hasMessageEndingWith("--drop existing:accounts.sizes");
             job.update(Update.of("sizes", "red").delete()).runEpoch();
-            job.deploy(ACCOUNTS, Map.of("sizes", "1"), Set.of("existing:accounts.sizes")).runEpoch();
+            job.deploy(ACCOUNTS, Map.of("sizes", "1"), Set.of("existing:accounts.sizes"))
+                    .runEpoch();
             assertThat(counted(job, "sizes", "size")).isEqualTo(Map.of("red", 1L));
         }
     }
@@ -183,7 +199,8 @@ class ExistingRowsTest {
             assertThatThrownBy(() -> job.keysBy("accounts", "team", "red")).hasMessageContaining("more rows");
 
             join(join(job, "ann", ""), "bob", "").runEpoch();
-            assertThat(join(job, "eve", "red").runEpoch().keysBy("accounts", "team", "red")).containsExactly("eve");
+            assertThat(join(job, "eve", "red").runEpoch().keysBy("accounts", "team", "red"))
+                    .containsExactly("eve");
         }
     }
 

@@ -1,25 +1,26 @@
 package io.tidetable.testkit;
 
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.NavigableMap;
-import java.util.Random;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import io.tidetable.client.Update;
-import io.tidetable.client.Row;
-import io.tidetable.client.History;
-import io.tidetable.api.Table;
-import io.tidetable.api.Job;
-import static java.time.Duration.ofMinutes;
-import static java.time.Duration.ofHours;
 import static java.time.Duration.ofDays;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.Table;
+import io.tidetable.client.History;
+import io.tidetable.client.Row;
+import io.tidetable.client.Update;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 /** What a history keeps, for how long, and what deploys make of it. */
 class HistoryTest {
@@ -75,7 +76,10 @@ class HistoryTest {
 
             assertThat(story(job))
                     .containsExactly(
-                            "UPDATE test true>gone", "FOLD null false>true", "UPDATE test true>false", "UPDATE test false>true");
+                            "UPDATE test true>gone",
+                            "FOLD null false>true",
+                            "UPDATE test true>false",
+                            "UPDATE test false>true");
             assertThat(job.history("viewers", "ann").getFirst().timeMillis()).isEqualTo(job.timeMillis());
         }
     }
@@ -94,14 +98,20 @@ class HistoryTest {
                     default -> strike(job);
                 }
                 job.runEpoch();
-                seen.put(job.timeMillis(), Optional.ofNullable(job.rows("viewers").get("ann")).map(HistoryTest::kept));
+                seen.put(
+                        job.timeMillis(),
+                        Optional.ofNullable(job.rows("viewers").get("ann")).map(HistoryTest::kept));
             }
 
-            assertThat(job.history("viewers", "ann")).extracting(History.Change::cause).contains(History.Cause.EXPIRY);
+            assertThat(job.history("viewers", "ann"))
+                    .extracting(History.Change::cause)
+                    .contains(History.Cause.EXPIRY);
             seen.forEach((time, row) -> {
-                assertThat(job.rowAsOf("viewers", "ann", time).map(HistoryTest::kept)).isEqualTo(row);
+                assertThat(job.rowAsOf("viewers", "ann", time).map(HistoryTest::kept))
+                        .isEqualTo(row);
                 if (time < job.timeMillis())
-                    assertThat(job.rowAsOf("viewers", "ann", time + 499).map(HistoryTest::kept)).isEqualTo(row);
+                    assertThat(job.rowAsOf("viewers", "ann", time + 499).map(HistoryTest::kept))
+                            .isEqualTo(row);
             });
         }
     }
@@ -118,9 +128,11 @@ class HistoryTest {
 
             assertThat(story(job)).isEmpty();
             assertThat(job.rows("viewers:history:log")).isEmpty();
-            assertThat(job.rowAsOf("viewers", "ann", banned + 500).orElseThrow().getBoolean("banned")).isTrue();
+            assertThat(job.rowAsOf("viewers", "ann", banned + 500).orElseThrow().getBoolean("banned"))
+                    .isTrue();
             assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", banned - 1)).hasMessageContaining("is not kept");
-            assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", job.timeMillis() + 1)).hasMessageContaining("yet to come");
+            assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", job.timeMillis() + 1))
+                    .hasMessageContaining("yet to come");
         }
     }
 
@@ -133,8 +145,10 @@ class HistoryTest {
                 assertThat(story(job)).hasSize(Math.min(8, change + 1));
                 if (change < 8) continue;
                 long oldest = times.get(change - 8);
-                assertThat(job.rowAsOf("viewers", "ann", oldest).orElseThrow().getString("note")).isEqualTo("n" + (change - 8));
-                assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", oldest - 1)).hasMessageContaining("is not kept");
+                assertThat(job.rowAsOf("viewers", "ann", oldest).orElseThrow().getString("note"))
+                        .isEqualTo("n" + (change - 8));
+                assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", oldest - 1))
+                        .hasMessageContaining("is not kept");
             }
         }
     }
@@ -157,14 +171,21 @@ class HistoryTest {
         try (var job = new JobTester(BANS, Map.of("kept", "none"))) {
             long before = job.runEpoch().timeMillis();
             long deployed = job.update(ann().set("banned", true)).runEpoch().timeMillis();
-            job.deploy(BANS, Map.of("kept", "banned")).update(ann().set("banned", false)).runEpoch();
+            job.deploy(BANS, Map.of("kept", "banned"))
+                    .update(ann().set("banned", false))
+                    .runEpoch();
 
-            assertThat(job.rowAsOf("viewers", "ann", deployed).orElseThrow().getBoolean("banned")).isTrue();
+            assertThat(job.rowAsOf("viewers", "ann", deployed).orElseThrow().getBoolean("banned"))
+                    .isTrue();
             assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", before)).hasMessageContaining("is not kept");
-            assertThatThrownBy(() -> job.deploy(BANS, Map.of("kept", "none"))).hasMessageEndingWith("--drop history:viewers.banned");
+            assertThatThrownBy(() -> job.deploy(BANS, Map.of("kept", "none")))
+                    .hasMessageEndingWith("--drop history:viewers.banned");
 
             job.deploy(BANS, Map.of("kept", "none"), Set.of("history:viewers.banned"));
-            job.update(ann().set("banned", true)).runEpoch().deploy(BANS, Map.of("kept", "both")).runEpoch();
+            job.update(ann().set("banned", true))
+                    .runEpoch()
+                    .deploy(BANS, Map.of("kept", "both"))
+                    .runEpoch();
 
             assertThat(story(job)).containsExactly("UPDATE test true>false");
             assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", deployed)).hasMessageContaining("is not kept");
@@ -188,8 +209,10 @@ class HistoryTest {
 
     @Test
     void declarationsPastTheLimitsAndUpdatesOfTheLogAreRefused() {
-        assertThatThrownBy(() -> new JobTester(BANS, Map.of("most", "10001"))).hasMessageContaining("1 to 10,000 changes");
-        assertThatThrownBy(() -> new JobTester(BANS, Map.of("hours", "0"))).hasMessageContaining("a second to 3,660 days");
+        assertThatThrownBy(() -> new JobTester(BANS, Map.of("most", "10001")))
+                .hasMessageContaining("1 to 10,000 changes");
+        assertThatThrownBy(() -> new JobTester(BANS, Map.of("hours", "0")))
+                .hasMessageContaining("a second to 3,660 days");
         assertThatThrownBy(() -> new JobTester(job -> {
                     Table wide = job.table("wide");
                     wide.keepHistory(ofDays(1), wide.bytes("blob", 40_000));
@@ -197,7 +220,8 @@ class HistoryTest {
                 .hasMessageContaining("the history of table 'wide'")
                 .hasMessageContaining("32768");
         try (var job = new JobTester(BANS)) {
-            assertThatThrownBy(() -> job.update(Update.of("viewers:history:log", "ann").set("count", 0)))
+            assertThatThrownBy(() ->
+                            job.update(Update.of("viewers:history:log", "ann").set("count", 0)))
                     .hasMessageContaining("only the cluster");
         }
     }

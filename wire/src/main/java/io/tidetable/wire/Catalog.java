@@ -1,6 +1,5 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.names.Derivations;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
@@ -10,6 +9,7 @@ import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.kind.StreamKind;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.Derivations;
 import io.tidetable.wire.names.WindowField;
 import java.util.List;
 import java.util.function.Consumer;

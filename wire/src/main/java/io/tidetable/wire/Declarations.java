@@ -1,9 +1,9 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.names.Derivations;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.names.Derivations;
 import io.tidetable.wire.names.SourceNames;
 import io.tidetable.wire.names.WindowField;
 import java.util.List;
@@ -48,7 +48,7 @@ public record Declarations(
         @Since(Format.V8) Map<String, SourceNames> sourceNames,
         @Since(Format.V8) List<String> joinTables,
         @Since(Format.V8) Map<String, List<WindowField>> windowFields,
- @Since(Format.V8) Derivations derivations) {
+        @Since(Format.V8) Derivations derivations) {
     public static final Declarations NONE = new Declarations(
             List.of(),
             0,
@@ -62,14 +62,16 @@ public record Declarations(
             Feeds.NONE,
             false,
             Map.of(),
-            List.of(), Map.of(), Derivations.NONE);
+            List.of(),
+            Map.of(),
+            Derivations.NONE);
 
     /** A backup has these as JSON, and one of a release up to 0.8.0 lacks these members. */
     public Declarations {
         sourceNames = Objects.requireNonNullElse(sourceNames, Map.of());
         joinTables = Objects.requireNonNullElse(joinTables, List.of());
         windowFields = Objects.requireNonNullElse(windowFields, Map.of());
-derivations = Objects.requireNonNullElse(derivations, Derivations.NONE);
+        derivations = Objects.requireNonNullElse(derivations, Derivations.NONE);
     }
 
     /** A copy that may be changed; see {@link Catalog#declaring}. */
@@ -77,7 +79,7 @@ derivations = Objects.requireNonNullElse(derivations, Derivations.NONE);
         public List<String> order;
         public int sharedRoundsFrom;
         public Feeds feeds;
-public Derivations derivations;
+        public Derivations derivations;
         public boolean everyCallWrites;
         public final Map<String, Integer> firstWidths;
         public final Map<String, List<String>> everDropped;
@@ -93,7 +95,7 @@ public Derivations derivations;
         Draft(Declarations from) {
             order = from.order;
             feeds = from.feeds;
-derivations = from.derivations;
+            derivations = from.derivations;
             everyCallWrites = from.everyCallWrites;
             sharedRoundsFrom = from.sharedRoundsFrom;
             firstWidths = new TreeMap<>(from.firstWidths);
@@ -123,7 +125,8 @@ derivations = from.derivations;
                     everyCallWrites,
                     sourceNames,
                     List.copyOf(joinTables),
-                    windowFields, derivations);
+                    windowFields,
+                    derivations);
         }
     }
 }

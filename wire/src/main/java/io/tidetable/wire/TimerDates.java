@@ -106,7 +106,8 @@ public record TimerDates(Kind kind, Map<String, Long> byTimer, long allMillis, l
      * @param timeMillis the batch time of the last epoch that committed before it
      */
     public static Catalog dated(Catalog undated, long timeMillis) {
-        Catalog catalog = WatchDates.dated(undated, timeMillis).declaring(draft -> draft.derivations = draft.derivations.dated(timeMillis));
+        Catalog catalog = WatchDates.dated(undated, timeMillis)
+                .declaring(draft -> draft.derivations = draft.derivations.dated(timeMillis));
         if (!areIn(catalog)) return catalog;
         TimerDates before = in(catalog);
         long all = before.allMillis == UNDATED ? timeMillis : before.allMillis;

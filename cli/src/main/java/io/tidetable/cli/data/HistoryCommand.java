@@ -1,27 +1,29 @@
 package io.tidetable.cli.data;
 
-import tools.jackson.databind.util.RawValue;
-import org.jspecify.annotations.Nullable;
+import io.tidetable.cli.command.OneTableCommand;
+import io.tidetable.client.History;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.HistoryJson;
+import io.tidetable.client.json.JsonText;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import io.tidetable.client.json.JsonText;
-import io.tidetable.client.json.HistoryJson;
-import io.tidetable.client.Tidetable;
-import io.tidetable.client.Session;
-import io.tidetable.client.RowKey;
-import io.tidetable.client.ReadResult;
-import io.tidetable.client.History;
-import io.tidetable.tools.text.Printable;
-import io.tidetable.tools.text.JsonObjects;
-import io.tidetable.cli.command.OneTableCommand;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.util.RawValue;
 
-@Command(name = "history", description = "Lists the changes of a row's kept fields, newest first, or shows the fields at a past time.")
+@Command(
+        name = "history",
+        description = "Lists the changes of a row's kept fields, newest first, or shows the fields at a past time.")
 public final class HistoryCommand extends OneTableCommand {
     private static final String NO_ROW = "(no row)";
 
@@ -62,12 +64,15 @@ public final class HistoryCommand extends OneTableCommand {
                                     change.account() == null ? "" : " by " + change.account(),
                                     change.existed() ? change.before() : NO_ROW,
                                     change.exists() ? change.after() : NO_ROW)));
-        report(text.toString(), HistoryJson.history(new JsonText(512).raw("{"), history).raw("}"));
+        report(
+                text.toString(),
+                HistoryJson.history(new JsonText(512).raw("{"), history).raw("}"));
     }
 
     private void show(ReadResult then) {
         report(
-                heading(then.epoch(), then.stale()) + "\n" + Printable.printable(key + "  " + (then.row() == null ? NO_ROW : then.row())),
+                heading(then.epoch(), then.stale()) + "\n"
+                        + Printable.printable(key + "  " + (then.row() == null ? NO_ROW : then.row())),
                 JsonObjects.object()
                         .put("epoch", then.epoch())
                         .put("stale", then.stale())
@@ -80,10 +85,13 @@ public final class HistoryCommand extends OneTableCommand {
 
     private static long millis(String time) {
         try {
-            return time.matches("\\d{1,18}") ? Long.parseLong(time) : OffsetDateTime.parse(time).toInstant().toEpochMilli();
+            return time.matches("\\d{1,18}")
+                    ? Long.parseLong(time)
+                    : OffsetDateTime.parse(time).toInstant().toEpochMilli();
         } catch (DateTimeParseException e) {
             throw new IllegalArgumentException(
-                    "--as-of takes milliseconds since 1970, or a time such as 2027-01-10T14:05:00Z, not '" + time + "'", e);
+                    "--as-of takes milliseconds since 1970, or a time such as 2027-01-10T14:05:00Z, not '" + time + "'",
+                    e);
         }
     }
 

@@ -34,7 +34,10 @@ public final class QueryCommand extends OneTableCommand {
     @Mixin
     private WhereOption where = new WhereOption();
 
-    @Option(names = "--by", paramLabel = "FIELD:VALUE", description = "As --where, but the field's index must answer it.")
+    @Option(
+            names = "--by",
+            paramLabel = "FIELD:VALUE",
+            description = "As --where, but the field's index must answer it.")
     private @Nullable String by;
 
     @Option(
@@ -88,7 +91,8 @@ public final class QueryCommand extends OneTableCommand {
         }
         long left = limit == null ? Long.MAX_VALUE : limit;
         do {
-            Listing page = ask(session, query.limit(by != null ? Listing.MOST_ROWS : (int) Math.min(left, Listing.MOST_ROWS)));
+            Listing page =
+                    ask(session, query.limit(by != null ? Listing.MOST_ROWS : (int) Math.min(left, Listing.MOST_ROWS)));
             List<Listing.Entry> wanted = page.rows().stream().limit(left).toList();
             write(new Listing(page.epoch(), wanted, page.cursor()), allFields, out);
             left -= wanted.size();

@@ -1,7 +1,7 @@
 package io.tidetable.client.json;
 
-import java.util.Locale;
 import io.tidetable.client.History;
+import java.util.Locale;
 
 /** A row's history, as HTTP and the command give it. */
 public final class HistoryJson {

@@ -31,7 +31,8 @@ public final class EpochWaits {
         reads.whenAt(request.epoch(), state.intervalMillis(), request, caller, () -> {
             View view = reads.view();
             caller.reply(view.find(request.epoch())
-                    .<Reply>map(epoch -> new Reply.EpochTime(request.id(), epoch.timeMillis(), view.catalog().version()))
+                    .<Reply>map(epoch -> new Reply.EpochTime(
+                            request.id(), epoch.timeMillis(), view.catalog().version()))
                     .orElseGet(() -> Reads.gone(request.id(), request.epoch())));
         });
     }

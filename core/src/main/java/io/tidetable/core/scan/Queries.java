@@ -1,6 +1,5 @@
 package io.tidetable.core.scan;
 
-import io.tidetable.wire.TopRows;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.read.Reads;
@@ -15,6 +14,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Selection;
+import io.tidetable.wire.TopRows;
 import io.tidetable.wire.WatchDates;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.tidetable.core.scan;
 
-import java.util.List;
-import io.tidetable.wire.names.Derivations;
-import io.tidetable.wire.Selection;
-import io.tidetable.wire.Condition;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.Selection;
+import io.tidetable.wire.names.Derivations;
+import java.util.List;
 
 /** Which hints the job lets an ordered query use. */
 sealed interface Ranking {
@@ -37,11 +37,17 @@ sealed interface Ranking {
         if (rows.deadlines()) return new None();
         Catalog.Table table = catalog.tables().get(rows.table());
         String field = table.fields().get(orderedBy).name();
-        List<Derivations.GroupRank> groups = catalog.derivations().rankedWithin().getOrDefault(table.name(), List.of());
+        List<Derivations.GroupRank> groups =
+                catalog.derivations().rankedWithin().getOrDefault(table.name(), List.of());
         for (Condition test : rows.where())
             if (test.comparison() == Condition.Comparison.EQUAL
-                    && groups.contains(new Derivations.GroupRank(field, table.fields().get(test.field()).name())))
-                return new Within(test.field());
-        return catalog.declarations().ranked().getOrDefault(table.name(), List.of()).contains(field) ? new Whole() : new None();
+                    && groups.contains(new Derivations.GroupRank(
+                            field, table.fields().get(test.field()).name()))) return new Within(test.field());
+        return catalog.declarations()
+                        .ranked()
+                        .getOrDefault(table.name(), List.of())
+                        .contains(field)
+                ? new Whole()
+                : new None();
     }
 }

@@ -228,7 +228,7 @@ public final class RequestRouter {
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.AwaitEpoch wait -> () -> epochWaits.await(wait, caller);
             case Request.GetEpochTime get -> () -> epochWaits.tellTime(get, caller);
-case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get, ownReads::anyPendingIn));
+            case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get, ownReads::anyPendingIn));
             case Request.AwaitMembers wait -> () -> memberWaits.await(wait, caller);
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));

@@ -1,6 +1,5 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.core.idempotency.RestoredKeys;
 import io.tidetable.core.ingest.GatedTables;
 import io.tidetable.core.read.Reads;
@@ -14,6 +13,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.UpdateFrame;
+import io.tidetable.wire.kind.TableKind;
 import java.util.List;
 
 /**
@@ -43,7 +43,8 @@ record UpdateCheck(Reads reads, GatedTables gated, boolean deletesDropped) imple
                                 + "' takes no updates until the job's copies have loaded, since its changes look one up");
                 return false;
             }
-            if (TableKind.of(table) instanceof TableKind.History && !update.caller().isAdmin()) {
+            if (TableKind.of(table) instanceof TableKind.History
+                    && !update.caller().isAdmin()) {
                 update.refuse(Refusal.FORBIDDEN, "deleting a row's history needs the admin right");
                 return false;
             }

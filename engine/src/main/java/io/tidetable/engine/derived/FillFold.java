@@ -1,14 +1,14 @@
 package io.tidetable.engine.derived;
 
-import io.tidetable.wire.derived.FillRows;
-import io.tidetable.api.Tuple;
-import io.tidetable.api.StringField;
-import io.tidetable.api.Schema;
-import io.tidetable.api.Row;
-import io.tidetable.api.MutableTuple;
-import io.tidetable.api.KeyedFlow;
-import io.tidetable.api.IntegerField;
 import io.tidetable.api.Context;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Row;
+import io.tidetable.api.Schema;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Tuple;
+import io.tidetable.wire.derived.FillRows;
 
 /** Adds a step of a partition's walk to one of the {@link FillRows}. */
 public final class FillFold implements KeyedFlow.Fold {

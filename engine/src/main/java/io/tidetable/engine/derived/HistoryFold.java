@@ -1,17 +1,17 @@
 package io.tidetable.engine.derived;
 
-import java.util.Arrays;
-import io.tidetable.engine.store.RowEditor;
-import io.tidetable.engine.memory.Memory;
-import io.tidetable.wire.derived.PastChange;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.api.Tuple;
-import io.tidetable.api.Schema;
-import io.tidetable.api.Row;
-import io.tidetable.api.KeyedFlow;
-import io.tidetable.api.IntegerField;
-import io.tidetable.api.Context;
 import io.tidetable.api.BytesField;
+import io.tidetable.api.Context;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Row;
+import io.tidetable.api.Schema;
+import io.tidetable.api.Tuple;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.derived.PastChange;
+import java.util.Arrays;
 
 /** Adds a change to its row's history, and drops the oldest ones. It drops several at a time, since that copies the rest. */
 public final class HistoryFold implements KeyedFlow.Fold {
@@ -49,7 +49,8 @@ public final class HistoryFold implements KeyedFlow.Fold {
         editor.append(changes, record.get(change));
         row.add(count, 1);
         int length = row.length(changes);
-        long oldest = PastChange.timeAt(Memory.read(editor.address(changes), Math.min(length, PastChange.HEAD_BYTES)), 0);
+        long oldest =
+                PastChange.timeAt(Memory.read(editor.address(changes), Math.min(length, PastChange.HEAD_BYTES)), 0);
         if (row.get(count) > withSpare(mostChanges)
                 || length > withSpare(KEPT_BYTES)
                 || context.timeMillis() - oldest > withSpare(keepMillis)) trim(row, context.timeMillis() - keepMillis);

@@ -1,23 +1,23 @@
 package io.tidetable.engine.derived;
 
-import java.util.Arrays;
-import io.tidetable.engine.store.RowEditor;
-import io.tidetable.wire.derived.IndexRows;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Packed;
-import io.tidetable.wire.Limits;
-import io.tidetable.api.Tuple;
-import io.tidetable.api.Schema;
-import io.tidetable.api.Row;
-import io.tidetable.api.MutableTuple;
-import io.tidetable.api.IntegerField;
-import io.tidetable.api.Field;
-import io.tidetable.api.Emitter;
-import io.tidetable.api.Context;
-import io.tidetable.api.Changes;
-import io.tidetable.api.BytesField;
-import io.tidetable.api.BooleanField;
 import io.tidetable.api.BinaryField;
+import io.tidetable.api.BooleanField;
+import io.tidetable.api.BytesField;
+import io.tidetable.api.Changes;
+import io.tidetable.api.Context;
+import io.tidetable.api.Emitter;
+import io.tidetable.api.Field;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Row;
+import io.tidetable.api.Schema;
+import io.tidetable.api.Tuple;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.derived.IndexRows;
+import java.util.Arrays;
 
 /** Turns a table's changes into the moves of keys from one value to another, and folds those into the {@link IndexRows}. */
 public final class IndexFolds {
@@ -51,7 +51,8 @@ public final class IndexFolds {
     private void move(Tuple change, Field field, boolean joining, Emitter out) {
         MutableTuple move = out.blank();
         if (field instanceof IntegerField number) move.set(value, IndexRows.keyOf(change.get(number)));
-        else if (field instanceof BinaryField text && IndexRows.covers(change.length(text))) move.set(value, change, text);
+        else if (field instanceof BinaryField text && IndexRows.covers(change.length(text)))
+            move.set(value, change, text);
         if (move.length(value) == 0) return;
         move.set(key, change, changedKey);
         move.set(joins, joining);

@@ -1,7 +1,5 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.engine.task.AbandonedRows;
-import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Origins;
@@ -32,6 +30,7 @@ import io.tidetable.engine.plan.step.OutputLog;
 import io.tidetable.engine.shuffle.HotKeys;
 import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.task.AbandonedRows;
 import io.tidetable.engine.task.Editors;
 import io.tidetable.engine.task.Expiries;
 import io.tidetable.engine.task.TaskOrigins;
@@ -106,8 +105,9 @@ final class FoldExecutor {
         timerService = new TimerService(program.plan, program.partitions, editors, letters, this::foldOrigins);
         failedUpdates = new FailedUpdates(plan, letters);
         appender = new Appender(plan, editors);
-        changes = new ChangeFeeds(new ChangeFeeds.Worker(plan, program.partitions, shuffle, editors, letters, activity, this::foldRecords));
-abandoned = new AbandonedRows(plan);
+        changes = new ChangeFeeds(new ChangeFeeds.Worker(
+                plan, program.partitions, shuffle, editors, letters, activity, this::foldRecords));
+        abandoned = new AbandonedRows(plan);
         deadLetterStage = plan.stages().get(Plan.DEAD_LETTER_STAGE);
         batch = new RecordBatch(plan, hotKeys);
         probes = batch.probes;
@@ -176,8 +176,9 @@ abandoned = new AbandonedRows(plan);
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
             if (!beingRestored)
-                for (ChangeFeeds.OfTable table : changes.all(task)) foldOrigins(task, round, expiries.of(task, table.anyWatch()));
-if (!task.replaying && abandoned.any()) foldRecords(task, round, abandoned.of(task));
+                for (ChangeFeeds.OfTable table : changes.all(task))
+                    foldOrigins(task, round, expiries.of(task, table.anyWatch()));
+            if (!task.replaying && abandoned.any()) foldRecords(task, round, abandoned.of(task));
             shuffle.order.startFolding(task.partition.partition()); // None of those records is in the gathered input.
         }
         foldRecords(task, round, input);
@@ -231,7 +232,7 @@ if (!task.replaying && abandoned.any()) foldRecords(task, round, abandoned.of(ta
                 if (!row.apply(update, copy, saturating)) task.unapplied.add(from + i);
                 showWindows(task, table, row);
                 int index = from + i;
-if (feed != null) feed.updated(row, () -> encoded.account(index));
+                if (feed != null) feed.updated(row, () -> encoded.account(index));
                 boolean written = row.isWritten();
                 row.commit();
                 if (dropped != null && written) dropped.deletePages();
@@ -476,8 +477,7 @@ if (feed != null) feed.updated(row, () -> encoded.account(index));
         if (!beingRestored) showWindows(task, stage.table(), row);
         if (feed != null) {
             if (beingRestored) feed.noteExpiry();
-            else if (imported || Deadlines.isChange(record.number(record.shape().slot(1))))
-                feed.imported(row);
+            else if (imported || Deadlines.isChange(record.number(record.shape().slot(1)))) feed.imported(row);
             else feed.loaded(row);
         }
         row.commit();

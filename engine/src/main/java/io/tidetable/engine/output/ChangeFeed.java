@@ -1,12 +1,5 @@
 package io.tidetable.engine.output;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import io.tidetable.engine.plan.step.Step;
-import io.tidetable.engine.memory.Varints;
-import io.tidetable.engine.memory.KeyHash;
-import io.tidetable.wire.derived.PastChange;
-import io.tidetable.wire.derived.FillRows;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.Origins;
@@ -17,8 +10,11 @@ import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.guard.WorkCounts;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.shuffle.RoundBudget;
 import io.tidetable.engine.store.RowEditor;
@@ -26,11 +22,15 @@ import io.tidetable.engine.store.RowImage;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.catalog.UnnamedChanges;
+import io.tidetable.wire.derived.FillRows;
+import io.tidetable.wire.derived.PastChange;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes one flow of a table's changes on one thread, and sends them on after the last round that writes the table. Sent at once,
@@ -88,7 +88,8 @@ final class ChangeFeed {
         shuffle = worker.shuffle();
         letters = worker.letters();
         activity = worker.activity();
-        existing = watch.walk().map(walk -> new ExistingRows(watch, walk, worker)).orElse(null);
+        existing =
+                watch.walk().map(walk -> new ExistingRows(watch, walk, worker)).orElse(null);
         counter = activity.counts.add(watch);
         next = new Pipe(watch.change(), watch.then(), plan, shuffle).next;
         publisher = new Pipe(watch.change(), watch.publishes(), plan, shuffle).next;
@@ -270,7 +271,13 @@ final class ChangeFeed {
             case EXPIRY -> PastChange.Cause.EXPIRY;
         };
         byte[] encoded = new PastChange(
-                        timeMillis, epoch, kept, from.exists(), to.exists(), account == null ? "" : account.get(), values)
+                        timeMillis,
+                        epoch,
+                        kept,
+                        from.exists(),
+                        to.exists(),
+                        account == null ? "" : account.get(),
+                        values)
                 .encode();
         noted.addVarint(encoded.length);
         noted.add(encoded, 0, encoded.length);

@@ -1,21 +1,21 @@
 package io.tidetable.engine.output;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import io.tidetable.engine.time.MadeRecords;
-import io.tidetable.engine.task.TaskState;
-import io.tidetable.engine.task.Editors;
-import io.tidetable.engine.store.RowEditor;
-import io.tidetable.engine.plan.step.Watch;
-import io.tidetable.engine.plan.Plan;
-import io.tidetable.engine.guard.Activity;
-import io.tidetable.engine.flow.Shuffle;
-import io.tidetable.engine.deadletter.DeadLetters;
 import io.tidetable.api.Changes;
+import io.tidetable.engine.deadletter.DeadLetters;
+import io.tidetable.engine.flow.Shuffle;
+import io.tidetable.engine.guard.Activity;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.task.Editors;
+import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.time.MadeRecords;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's feeds, one for each flow of a table's changes. A replay sends nothing downstream, and so has none. */
 public final class ChangeFeeds {
@@ -76,8 +76,11 @@ public final class ChangeFeeds {
         List<Watch> watches = worker.plan.watches();
         Map<Integer, List<ChangeFeed>> feeds = new LinkedHashMap<>();
         for (int place = 0; place < watches.size(); place++)
-            feeds.computeIfAbsent(watches.get(place).table(), _ -> new ArrayList<>()).add(new ChangeFeed(place, worker));
-        all = feeds.values().stream().map(some -> new OfTable(some.toArray(ChangeFeed[]::new))).toArray(OfTable[]::new);
+            feeds.computeIfAbsent(watches.get(place).table(), _ -> new ArrayList<>())
+                    .add(new ChangeFeed(place, worker));
+        all = feeds.values().stream()
+                .map(some -> new OfTable(some.toArray(ChangeFeed[]::new)))
+                .toArray(OfTable[]::new);
         byTable = new OfTable[worker.plan.tables().size()];
         for (OfTable table : all) byTable[table.anyWatch().table()] = table;
     }

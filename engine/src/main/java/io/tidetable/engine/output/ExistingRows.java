@@ -1,24 +1,21 @@
 package io.tidetable.engine.output;
 
-import java.nio.charset.StandardCharsets;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.Objects;
-import io.tidetable.wire.derived.FillRows;
-import io.tidetable.wire.Projection;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Catalog;
-import io.tidetable.engine.tuple.Slots;
-import io.tidetable.engine.task.TaskState;
-import io.tidetable.engine.task.RowWalk;
-import io.tidetable.engine.task.Editors;
-import io.tidetable.engine.store.RowEditor;
-import io.tidetable.engine.plan.step.Watch;
-import io.tidetable.engine.plan.Plan;
-import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.derived.FillFold;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.task.RowWalk;
+import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Projection;
+import io.tidetable.wire.derived.FillRows;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 
 /**
  * Gives a flow of changes the rows that existed before the flow, on one thread. Each partition walks through its rows by their ranks,
@@ -64,8 +61,12 @@ final class ExistingRows {
         watch.copies().forEach(copy -> fields.set(copy.position()));
         projection = Projection.of(fields);
         positions = fields.stream().toArray();
-        types = fields.stream().mapToObj(plan.tables().get(watch.table()).shape()::type).toArray(FieldType[]::new);
-        places = watch.copies().stream().mapToInt(copy -> Arrays.binarySearch(positions, copy.position())).toArray();
+        types = fields.stream()
+                .mapToObj(plan.tables().get(watch.table()).shape()::type)
+                .toArray(FieldType[]::new);
+        places = watch.copies().stream()
+                .mapToInt(copy -> Arrays.binarySearch(positions, copy.position()))
+                .toArray();
         starts = new int[positions.length + 1];
     }
 
@@ -100,7 +101,8 @@ final class ExistingRows {
 
     private Buffer copiesOf(byte[] bytes, PackedReader row) {
         starts[0] = row.position();
-        for (int i = 0; i < positions.length; i++) starts[i + 1] = starts[i] + (row.hasMore() ? row.skipValue(types[i]) : 0);
+        for (int i = 0; i < positions.length; i++)
+            starts[i + 1] = starts[i] + (row.hasMore() ? row.skipValue(types[i]) : 0);
         values.truncate(0);
         for (int copy = 0; copy < places.length; copy++) {
             int place = places[copy];

@@ -16,7 +16,9 @@ public final class ChangeLetters {
 
     static Catalog deploy(Definition job, Catalog catalog) {
         List<Catalog.Source> sources = new ArrayList<>(catalog.sources());
-        for (DeclaredChanges changes : job.all(DeclaredTable.class).stream().flatMap(table -> table.allChanges.stream()).toList()) {
+        for (DeclaredChanges changes : job.all(DeclaredTable.class).stream()
+                .flatMap(table -> table.allChanges.stream())
+                .toList()) {
             if (changes.taker != Watch.Taker.JOB) continue;
             List<Catalog.Field> fields = Planner.placed(changes.schema, catalog);
             String name = name(changes.schema.name, fields, catalog);

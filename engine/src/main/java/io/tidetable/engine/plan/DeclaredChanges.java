@@ -1,8 +1,5 @@
 package io.tidetable.engine.plan;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Changes;
@@ -16,6 +13,7 @@ import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -23,7 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A table's changes as the job declared them. A change has only those fields of the row that the job has asked for. */
 final class DeclaredChanges extends DeclaredFlow implements Changes {

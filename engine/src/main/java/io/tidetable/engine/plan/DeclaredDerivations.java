@@ -1,33 +1,34 @@
 package io.tidetable.engine.plan;
 
-import org.jspecify.annotations.Nullable;
+import static io.tidetable.engine.plan.Definition.require;
+
+import io.tidetable.api.BinaryField;
+import io.tidetable.api.BytesField;
+import io.tidetable.api.Field;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.StringField;
+import io.tidetable.engine.derived.HistoryFold;
+import io.tidetable.engine.derived.IndexFolds;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.catalog.DroppedTables;
+import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.Derivations;
+import io.tidetable.wire.names.KeptHistory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.LinkedHashSet;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import static io.tidetable.engine.plan.Definition.require;
-import io.tidetable.wire.names.KeptHistory;
-import io.tidetable.wire.names.Derivations;
-import io.tidetable.wire.kind.TableKind;
-import io.tidetable.wire.kind.SourceKind;
-import io.tidetable.wire.catalog.DroppedTables;
-import io.tidetable.wire.WatchDates;
-import io.tidetable.wire.Limits;
-import io.tidetable.wire.Catalog;
-import io.tidetable.engine.plan.step.Watch;
-import io.tidetable.engine.derived.IndexFolds;
-import io.tidetable.engine.derived.HistoryFold;
-import io.tidetable.api.StringField;
-import io.tidetable.api.IntegerField;
-import io.tidetable.api.Field;
-import io.tidetable.api.BytesField;
-import io.tidetable.api.BinaryField;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The histories and indexes of a job's tables. Each is a table, which a stage folds from a flow of changes that is all its own. */
 final class DeclaredDerivations {
@@ -59,7 +60,8 @@ final class DeclaredDerivations {
                 mostChanges > 0 && mostChanges <= HistoryFold.MOST_CHANGES,
                 "the history of " + table + " can keep 1 to 10,000 changes of a row, not " + mostChanges);
         for (Field field : fields) table.requireOwn(field, "keep a history of");
-        List<String> names = fields.stream().map(Field::name).distinct().sorted().toList();
+        List<String> names =
+                fields.stream().map(Field::name).distinct().sorted().toList();
         histories.put(table, new History(keepFor.toMillis(), mostChanges, names));
     }
 
@@ -84,8 +86,10 @@ final class DeclaredDerivations {
             require(
                     !job.feeds.isCopy(table)
                             || (!histories.containsKey(table)
-                                    && table.allChanges.stream().allMatch(flow -> flow.fill().isEmpty())),
-                    table + " is a copy, so it can have no history, index or changesWithExistingRows: declare that in the job"
+                                    && table.allChanges.stream()
+                                            .allMatch(flow -> flow.fill().isEmpty())),
+                    table
+                            + " is a copy, so it can have no history, index or changesWithExistingRows: declare that in the job"
                             + " which has the table. The changes() of a new copy give all its rows");
     }
 
@@ -109,7 +113,8 @@ final class DeclaredDerivations {
         DeclaredTable index = job.addBuiltIn(new DeclaredTable(job, kind.name()));
         DeclaredSchema moves = job.addBuiltIn(new DeclaredSchema(job, "schema", kind.name()));
         var folds = new IndexFolds(changes, field, moves, index);
-        ((DeclaredFlow) changes.flatMap(moves, folds::moves)).addBuiltInStage(stageOf(kind), folds.value, index, folds::fold);
+        ((DeclaredFlow) changes.flatMap(moves, folds::moves))
+                .addBuiltInStage(stageOf(kind), folds.value, index, folds::fold);
     }
 
     /** An index or a fill that has missed changes is of no use, so it gives up its name. A later job then starts a new one. */
@@ -128,7 +133,9 @@ final class DeclaredDerivations {
         histories.forEach((table, history) -> {
             Catalogs.checkSize(
                     "the history of " + table,
-                    Planner.placed(table, catalog).stream().filter(field -> history.fields.contains(field.name())).toList(),
+                    Planner.placed(table, catalog).stream()
+                            .filter(field -> history.fields.contains(field.name()))
+                            .toList(),
                     HistoryFold.MOST_FIELD_BYTES);
             kept.put(
                     table.name,
@@ -140,11 +147,13 @@ final class DeclaredDerivations {
                             previous != null && previous.tableIndex(table.name) >= 0));
         });
         Map<String, List<String>> indexed = new TreeMap<>();
-        indexes.forEach((table, fields) -> indexed.put(table.name, fields.stream().map(Field::name).sorted().toList()));
+        indexes.forEach((table, fields) -> indexed.put(
+                table.name, fields.stream().map(Field::name).sorted().toList()));
         List<Derivations.Fill> fills = new ArrayList<>();
         Map<String, List<Derivations.GroupRank>> ranks = new TreeMap<>();
         for (DeclaredTable table : job.all(DeclaredTable.class)) {
-            for (DeclaredChanges flow : table.allChanges) flow.fill().ifPresent(fill -> fills.add(fill.declared(previous)));
+            for (DeclaredChanges flow : table.allChanges)
+                flow.fill().ifPresent(fill -> fills.add(fill.declared(previous)));
             if (!table.rankedWithin.isEmpty()) ranks.put(table.name, List.copyOf(table.rankedWithin));
         }
         return catalog.declaring(draft -> draft.derivations = new Derivations(kept, indexed, fills, ranks));
@@ -153,7 +162,9 @@ final class DeclaredDerivations {
     List<Watch> watchesOfHistories(Planner planner, Catalog catalog) {
         List<Watch> watches = new ArrayList<>();
         historyFlows.forEach((table, flow) -> {
-            List<String> row = Planner.placed(table, catalog).stream().map(Catalog.Field::name).toList();
+            List<String> row = Planner.placed(table, catalog).stream()
+                    .map(Catalog.Field::name)
+                    .toList();
             watches.add(new Watch(
                     catalog.tableIndex(table.name),
                     flow.round,

@@ -18,7 +18,6 @@ import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package io.tidetable.engine.plan;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.List;
-import io.tidetable.wire.names.Derivations;
-import io.tidetable.wire.kind.TableKind;
-import io.tidetable.wire.Catalog;
-import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.derived.FillFold;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.Derivations;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The table and the stages that count how far a flow of changes has got with its table's existing rows. */
 final class DeclaredFill {
@@ -33,7 +33,10 @@ final class DeclaredFill {
     Derivations.Fill declared(@Nullable Catalog previous) {
         boolean walks = previous != null
                 && !flow.schema.job.isBeingRestored()
-                && previous.derivations().fill(kind.table(), kind.flow()).map(Derivations.Fill::walks).orElse(true);
+                && previous.derivations()
+                        .fill(kind.table(), kind.flow())
+                        .map(Derivations.Fill::walks)
+                        .orElse(true);
         return new Derivations.Fill(kind.table(), kind.flow(), walks, writes());
     }
 

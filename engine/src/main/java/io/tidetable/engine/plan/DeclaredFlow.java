@@ -1,7 +1,5 @@
 package io.tidetable.engine.plan;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.EventTime;
 import io.tidetable.api.Flow;
@@ -16,7 +14,9 @@ import io.tidetable.api.Window;
 import io.tidetable.api.Within;
 import io.tidetable.engine.plan.step.Step;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,9 @@ class DeclaredFlow implements Flow {
     List<DeclaredStage> stagesReached() {
         Set<DeclaredFlow> reached = new HashSet<>();
         reach(reached);
-        return schema.job.stages.stream().filter(stage -> reached.contains(stage.from())).toList();
+        return schema.job.stages.stream()
+                .filter(stage -> reached.contains(stage.from()))
+                .toList();
     }
 
     private void reach(Set<DeclaredFlow> reached) {

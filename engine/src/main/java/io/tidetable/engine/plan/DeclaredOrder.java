@@ -32,7 +32,7 @@ public final class DeclaredOrder {
 
     /** The catalog for a deploy. Fields keep the places that they had, so that waiting records and dead letters still fit. */
     public static Catalog deploy(Definition job, @Nullable Catalog running) {
-Catalog previous = running == null ? null : job.derivations.withoutAbandoned(running);
+        Catalog previous = running == null ? null : job.derivations.withoutAbandoned(running);
         var before = new DeclaredOrder(previous);
         before.arrangeFields(job);
 

@@ -108,7 +108,10 @@ class DeclaredSchema implements Schema {
     }
 
     Catalog.Field declared(Field own) {
-        return fields.stream().filter(each -> each.name().equals(own.name())).findFirst().orElseThrow();
+        return fields.stream()
+                .filter(each -> each.name().equals(own.name()))
+                .findFirst()
+                .orElseThrow();
     }
 
     boolean declares(Field handle) {

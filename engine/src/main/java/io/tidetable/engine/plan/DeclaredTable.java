@@ -1,10 +1,5 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.api.FloatsField;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
-import io.tidetable.wire.names.Derivations;
-import io.tidetable.engine.plan.step.Watch;
 import static io.tidetable.engine.plan.Definition.require;
 
 import io.tidetable.api.CappedList;
@@ -12,19 +7,24 @@ import io.tidetable.api.Changes;
 import io.tidetable.api.DistinctCount;
 import io.tidetable.api.DoubleField;
 import io.tidetable.api.Field;
+import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import io.tidetable.engine.blocks.DistinctSketch;
 import io.tidetable.engine.blocks.TextList;
+import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.ListText;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.Derivations;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -74,7 +74,7 @@ public final class Definition implements JobBuilder {
                     "the job cannot be loaded: " + e + (e.getCause() == null ? "" : ", caused by " + e.getCause()), e);
         }
         definition.feeds.finish();
-definition.derivations.finish();
+        definition.derivations.finish();
         definition.defined = true;
         definition.check();
         return definition;

@@ -17,7 +17,8 @@ public final class Duties {
         for (DeclaredTimer timer : job.timing.timers)
             if (!timer.builtIn) duties.add(new Duty(Duty.Kind.TIMER, timer.name()));
         for (DeclaredTable table : job.all(DeclaredTable.class))
-            if (table.allChanges.stream().anyMatch(DeclaredChanges::reachJob)) duties.add(new Duty(Duty.Kind.CHANGES, table.name));
+            if (table.allChanges.stream().anyMatch(DeclaredChanges::reachJob))
+                duties.add(new Duty(Duty.Kind.CHANGES, table.name));
         for (DeclaredSequence stage : job.timing.sequences) duties.add(Duty.stage(stage.table.ownerName(), stage.name));
         return duties.stream()
                 .distinct()

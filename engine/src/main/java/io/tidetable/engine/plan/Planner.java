@@ -1,6 +1,5 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
@@ -10,6 +9,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.timer.FailureMark;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -126,7 +126,7 @@ public final class Planner {
         List<Watch> watches = new ArrayList<>();
         for (DeclaredTable table : job.all(DeclaredTable.class))
             for (DeclaredChanges changes : table.allChanges) watches.add(changes.resolve(this, catalog));
-watches.addAll(job.derivations.watchesOfHistories(this, catalog));
+        watches.addAll(job.derivations.watchesOfHistories(this, catalog));
         for (Watch watch : watches)
             if (!watch.letterSource().isEmpty())
                 inlets.set(
@@ -194,7 +194,17 @@ watches.addAll(job.derivations.watchesOfHistories(this, catalog));
         String name = catalog.tables().get(table).name();
         var keys = new Shape(name, List.of(Catalogs.KEY));
         return new Plan.Stage(
-                id, name, 0, table, keys, keys.slot(0), null, (_, row, _) -> row.delete(), keys, List.of(), Catalog.IMPORT_PREFIX + name);
+                id,
+                name,
+                0,
+                table,
+                keys,
+                keys.slot(0),
+                null,
+                (_, row, _) -> row.delete(),
+                keys,
+                List.of(),
+                Catalog.IMPORT_PREFIX + name);
     }
 
     private static Plan.Stage builtIn(int id, int table, Shape input, int key) {

@@ -89,7 +89,9 @@ final class PartitionReader implements TableReader {
                         },
                         testedBytes(order.field()));
             walk.step(table, scratch, Integer.MAX_VALUE, KEYS_PER_CALL, row -> {
-                if (isShown(row) && offer(row, scores, scratch, top) >= floor && (hints == null || hints.covers(groupId, row))) reachFloor++;
+                if (isShown(row)
+                        && offer(row, scores, scratch, top) >= floor
+                        && (hints == null || hints.covers(groupId, row))) reachFloor++;
             });
         });
         keysRead += walk.keysMet();

@@ -61,8 +61,8 @@ public final class Store {
         spillable = IntStream.range(0, catalog.tables().size())
                 .filter(table -> !Catalog.isBuiltIn(catalog.tables().get(table).name())
                         || catalog.tables().get(table).kind() instanceof TableKind.Panes
- || catalog.tables().get(table).kind() instanceof TableKind.History
- || catalog.tables().get(table).kind() instanceof TableKind.Index)
+                        || catalog.tables().get(table).kind() instanceof TableKind.History
+                        || catalog.tables().get(table).kind() instanceof TableKind.Index)
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 

@@ -1,11 +1,11 @@
 package io.tidetable.engine.task;
 
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.wire.Projection;
+import io.tidetable.wire.kind.TableKind;
 import java.util.BitSet;
 import java.util.List;
-import io.tidetable.wire.kind.TableKind;
-import io.tidetable.wire.Projection;
-import io.tidetable.engine.plan.Plan;
-import io.tidetable.engine.memory.Buffer;
 
 /** Makes the records that empty the indexes which the job no longer has. */
 public final class AbandonedRows {
@@ -21,8 +21,8 @@ public final class AbandonedRows {
     }
 
     public boolean any() {
- return !clearing.isEmpty();
- }
+        return !clearing.isEmpty();
+    }
 
     /** For the first round of a live epoch, in the {@code Gatherer}'s form. Valid until the next call. */
     public Buffer of(TaskState task) {

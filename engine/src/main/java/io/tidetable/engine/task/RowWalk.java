@@ -1,13 +1,13 @@
 package io.tidetable.engine.task;
 
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.List;
-import io.tidetable.wire.Selection;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Projection;
-import io.tidetable.wire.PackedReader;
 import io.tidetable.core.spi.engine.TableReader;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Projection;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Selection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 
 /** Goes through the rows of one table in a partition as a live epoch has left them so far, within the node's budget. It loads no cold row for good. */
 public final class RowWalk {
@@ -29,7 +29,13 @@ public final class RowWalk {
      * @param expiredAfter the rows that have expired since this time are shown too
      */
     public static long from(
-            long firstRank, TaskState task, int round, int table, Projection fields, long expiredAfter, Visitor visitor) {
+            long firstRank,
+            TaskState task,
+            int round,
+            int table,
+            Projection fields,
+            long expiredAfter,
+            Visitor visitor) {
         EpochTimers epoch = Objects.requireNonNull(task.shared);
         TableReader reader = task.partition.reader(
                 new Selection(table, List.of(), new byte[0], fields, false), task.epoch, task.timeMillis, expiredAfter);
@@ -42,7 +48,8 @@ public final class RowWalk {
                 byte[] key = Arrays.copyOfRange(rows, in.skip(in.length()), in.position());
                 visitor.visit(key, rows, new PackedReader(rows, in.skip(in.length()), in.position()));
             }
-            epoch.walked(Math.max(Math.max(rows.length, count * LEAST_ROW_BYTES), part.isLast() ? 0 : LEAST_STEP_BYTES));
+            epoch.walked(
+                    Math.max(Math.max(rows.length, count * LEAST_ROW_BYTES), part.isLast() ? 0 : LEAST_STEP_BYTES));
             rank = part.next();
         }
         return rank;

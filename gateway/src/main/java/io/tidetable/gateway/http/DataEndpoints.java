@@ -40,10 +40,17 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Response> getIfAny(Tidetable client, Exchange request, ReadSet row, String ifMissing) {
         Session session = request.openSessionForReads(client);
         request.writes().showTo(session, row);
-        return read(session, row, found -> Response.json(found.found(0) ? 200 : 404, out -> {
-            atEpoch(out, found).name("row").row(found, 0);
-            if (!found.found(0)) out.name("error").string(Failure.Kind.NOT_FOUND.code()).name("message").string(ifMissing);
-        }));
+        return read(
+                session,
+                row,
+                found -> Response.json(found.found(0) ? 200 : 404, out -> {
+                    atEpoch(out, found).name("row").row(found, 0);
+                    if (!found.found(0))
+                        out.name("error")
+                                .string(Failure.Kind.NOT_FOUND.code())
+                                .name("message")
+                                .string(ifMissing);
+                }));
     }
 
     private CompletableFuture<Response> show(Session session, ReadSet row, ToIntFunction<RowSet> status) {

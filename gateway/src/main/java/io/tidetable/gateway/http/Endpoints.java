@@ -12,8 +12,10 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
     CompletableFuture<Response> serve(Exchange request) {
         return switch (request.route()) {
             case Route.GetRow get -> Stages.then(client(request), client -> data.get(client, request, get.row()));
-            case Route.GetHistory get -> client(request).thenCompose(client -> HistoryEndpoints.list(client, request, get, data));
-            case Route.GetPastRow get -> client(request).thenCompose(client -> HistoryEndpoints.asOf(client, request, get, data));
+            case Route.GetHistory get ->
+                client(request).thenCompose(client -> HistoryEndpoints.list(client, request, get, data));
+            case Route.GetPastRow get ->
+                client(request).thenCompose(client -> HistoryEndpoints.asOf(client, request, get, data));
             case Route.ReadRows _ -> client(request).thenCompose(client -> data.read(client, request));
             case Route.ListRows list -> client(request).thenCompose(client -> data.list(client, request, list));
             case Route.WatchRows watch ->

@@ -1,32 +1,39 @@
 package io.tidetable.gateway.http;
 
-import java.util.concurrent.CompletableFuture;
-import io.tidetable.gateway.request.Failure;
-import io.tidetable.client.json.HistoryJson;
-import io.tidetable.client.Tidetable;
-import io.tidetable.client.Session;
-import io.tidetable.client.Selection;
-import io.tidetable.client.RowKey;
-import io.tidetable.client.ReadSet;
-import io.tidetable.client.ReadResult;
 import io.tidetable.client.History;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.ReadSet;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Selection;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.HistoryJson;
+import io.tidetable.gateway.request.Failure;
+import java.util.concurrent.CompletableFuture;
 
 /** A row's history, and the row as of a past time. */
 final class HistoryEndpoints {
     private HistoryEndpoints() {}
 
-    static CompletableFuture<Response> list(Tidetable client, Exchange request, Route.GetHistory get, DataEndpoints data) {
-            String table = get.row().table();
-            if (client.map().catalog().derivations().history(table).isPresent()) return history(client, request, get, data);
-            // The port may not have heard of the deploy that added one.
-            return client.refresh()
-                    .exceptionally(_ -> null)
-                    .thenCompose(_ -> client.map().catalog().derivations().history(table).isPresent()
-                            ? history(client, request, get, data)
-                            : data.getIfAny(client, request, get.asRow().row(), "table '" + table + "' has no history, nor a row whose key ends in /history"));
+    static CompletableFuture<Response> list(
+            Tidetable client, Exchange request, Route.GetHistory get, DataEndpoints data) {
+        String table = get.row().table();
+        if (client.map().catalog().derivations().history(table).isPresent()) return history(client, request, get, data);
+        // The port may not have heard of the deploy that added one.
+        return client.refresh()
+                .exceptionally(_ -> null)
+                .thenCompose(
+                        _ -> client.map().catalog().derivations().history(table).isPresent()
+                                ? history(client, request, get, data)
+                                : data.getIfAny(
+                                        client,
+                                        request,
+                                        get.asRow().row(),
+                                        "table '" + table + "' has no history, nor a row whose key ends in /history"));
     }
 
-    private static CompletableFuture<Response> history(Tidetable client, Exchange request, Route.GetHistory get, DataEndpoints data) {
+    private static CompletableFuture<Response> history(
+            Tidetable client, Exchange request, Route.GetHistory get, DataEndpoints data) {
         if (get.asRow().row().selection(0).fields() != null)
             throw Failure.Kind.INVALID.because("a history takes no fields. In a key, write /history as %2Fhistory");
         Session session = open(client, request, get.row());
@@ -36,7 +43,8 @@ final class HistoryEndpoints {
         });
     }
 
-    static CompletableFuture<Response> asOf(Tidetable client, Exchange request, Route.GetPastRow get, DataEndpoints data) {
+    static CompletableFuture<Response> asOf(
+            Tidetable client, Exchange request, Route.GetPastRow get, DataEndpoints data) {
         Session session = open(client, request, get.row());
         return data.work().listings().run(get.row().table(), () -> {
             ReadResult then = session.getAsOf(get.row(), get.timeMillis(), get.fields());

@@ -1,6 +1,5 @@
 package io.tidetable.gateway.http;
 
-import java.util.List;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.RowKey;
@@ -9,6 +8,7 @@ import io.tidetable.gateway.request.Operation;
 import io.tidetable.net.auth.Right;
 import io.tidetable.wire.Outputs;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** What a request asks for. */
@@ -64,7 +64,9 @@ sealed interface Route {
                     GetErasure _,
                     ResumeErasure _,
                     SpareTable _,
-                    ListRows _, GetHistory _, GetPastRow _,
+                    ListRows _,
+                    GetHistory _,
+                    GetPastRow _,
                     WatchRows _,
                     ReadOutput _,
                     Fixed _,

@@ -1,6 +1,5 @@
 package io.tidetable.gateway.http;
 
-import io.tidetable.gateway.limits.Listings;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidetable.client.Listing;
 import io.tidetable.client.ReadSet;
@@ -8,6 +7,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Selection;
 import io.tidetable.client.Where;
+import io.tidetable.gateway.limits.Listings;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Utf8;
 import java.util.Arrays;

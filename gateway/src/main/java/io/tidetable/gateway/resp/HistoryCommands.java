@@ -1,20 +1,20 @@
 package io.tidetable.gateway.resp;
 
-import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.tidetable.net.auth.Right;
-import io.tidetable.gateway.request.Operation;
-import io.tidetable.gateway.request.Footprint;
-import io.tidetable.gateway.request.Answer;
-import io.tidetable.gateway.limits.Listings;
-import io.tidetable.client.json.HistoryJson;
-import io.tidetable.client.Session;
-import io.tidetable.client.RowKey;
-import io.tidetable.client.Row;
-import io.tidetable.client.ReadResult;
 import io.tidetable.client.History;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Session;
+import io.tidetable.client.json.HistoryJson;
+import io.tidetable.gateway.limits.Listings;
+import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.request.Footprint;
+import io.tidetable.gateway.request.Operation;
+import io.tidetable.net.auth.Right;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** TT.HISTORY and TT.ASOF. Both reply with the epoch and the stale flag first, as TT.GET does. */
 record HistoryCommands(Connection connection, Listings listings) {
@@ -25,10 +25,16 @@ record HistoryCommands(Connection connection, Listings listings) {
         RowKey row = command.row(0);
         return plan(row, (session, out) -> {
             History history = session.history(row);
-            out.array(4).integer(history.epoch()).integer(history.stale() ? 1 : 0).integer(history.completeAfterMillis());
+            out.array(4)
+                    .integer(history.epoch())
+                    .integer(history.stale() ? 1 : 0)
+                    .integer(history.completeAfterMillis());
             out.array(history.changes().size());
             for (History.Change change : history.changes()) {
-                out.array(6).integer(change.epoch()).integer(change.timeMillis()).bulk(HistoryJson.causeOf(change));
+                out.array(6)
+                        .integer(change.epoch())
+                        .integer(change.timeMillis())
+                        .bulk(HistoryJson.causeOf(change));
                 if (change.account() == null) out.nothing();
                 else out.bulk(change.account());
                 write(change.existed() ? change.before() : null, out);
@@ -42,7 +48,8 @@ record HistoryCommands(Connection connection, Listings listings) {
         command.expectArguments(2, Integer.MAX_VALUE);
         RowKey row = command.row(0);
         long timeMillis = Listings.number(command.text(1), "the time in TT.ASOF TABLE:KEY EPOCH_MS [FIELD...]");
-        List<String> fields = IntStream.range(2, command.count()).mapToObj(command::text).toList();
+        List<String> fields =
+                IntStream.range(2, command.count()).mapToObj(command::text).toList();
         return plan(row, (session, out) -> {
             ReadResult then = session.getAsOf(row, timeMillis, fields);
             write(then.row(), out.array(3).integer(then.epoch()).integer(then.stale() ? 1 : 0));
@@ -59,7 +66,8 @@ record HistoryCommands(Connection connection, Listings listings) {
                     .inJobOf(row.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
                     .thenCompose(open -> listings.run(row.table(), () -> read.apply(open.session(), out))
-                            .thenCompose(reply -> open.client().whenRevealed(reply.epoch).<Answer>thenApply(_ -> reply.text)));
+                            .thenCompose(reply ->
+                                    open.client().whenRevealed(reply.epoch).<Answer>thenApply(_ -> reply.text)));
         });
     }
 

@@ -47,7 +47,7 @@ record QueryCommand(Connection connection, Listings listings) {
             query = switch (option) {
                 case "WHERE" -> query.where(value);
                 case "BY" -> query.by(value);
-case "ORDER" -> query.orderBy(value);
+                case "ORDER" -> query.orderBy(value);
                 case "LIMIT" -> query.limit(Math.clamp(Listings.number(value, "LIMIT"), 0, Integer.MAX_VALUE));
                 case "CURSOR" -> query.after(Listings.number(value, "a cursor"));
                 case "FIELDS" -> {

@@ -1,8 +1,8 @@
 package io.tidetable.net.auth;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.kind.TableKind;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

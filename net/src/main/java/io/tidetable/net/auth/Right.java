@@ -25,7 +25,7 @@ public enum Right {
                     Request.AwaitMembers _,
                     Request.GetStandbys _,
                     Request.GetEpoch _,
-Request.GetEpochTime _,
+                    Request.GetEpochTime _,
                     Request.AwaitEpoch _,
                     Request.Sync _ -> Optional.empty();
             case Request.Read _,

@@ -74,7 +74,7 @@ final class TableRights {
                         .withTimes(catalog.times())
                         .declaring(draft -> {
                             draft.firstWidths.putAll(firstWidths);
-draft.derivations = catalog.derivations().ofTables(shown);
+                            draft.derivations = catalog.derivations().ofTables(shown);
 
                             draft.feeds = new Feeds(
                                     feeds.published().stream()

@@ -1,26 +1,27 @@
 package io.tidetable.system.data;
 
-import java.util.UUID;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Tidetable;
+import io.tidetable.system.support.LedgerCluster;
+import io.tidetable.system.support.Run;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.List;
-import tools.jackson.databind.JsonNode;
-import java.sql.SQLException;
-import java.sql.ResultSet;
 import java.sql.DriverManager;
-import io.tidetable.system.support.Run;
-import io.tidetable.system.support.LedgerCluster;
-import io.tidetable.client.Tidetable;
-import io.tidetable.client.Futures;
-import io.tidetable.client.EventBatch;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** A Parquet file holds one epoch whole, though a node dies while it is written and the rows keep changing. */
 class ExportDuringKillTest extends LedgerCluster {
@@ -35,12 +36,17 @@ class ExportDuringKillTest extends LedgerCluster {
         JsonNode exported;
         try (Tidetable client = Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)))) {
             for (int from = 0; from < USERS; from += 50_000) pay(client, from, 50_000);
-            CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
-                while (!done.get()) pay(client, 0, BUSY_USERS);
-            }, Thread::startVirtualThread);
-            CompletableFuture<Run> export = CompletableFuture.supplyAsync(() -> run("export", "totals", "-o", file), Thread::startVirtualThread);
+            CompletableFuture<Void> load = CompletableFuture.runAsync(
+                    () -> {
+                        while (!done.get()) pay(client, 0, BUSY_USERS);
+                    },
+                    Thread::startVirtualThread);
+            CompletableFuture<Run> export = CompletableFuture.supplyAsync(
+                    () -> run("export", "totals", "-o", file), Thread::startVirtualThread);
 
-            await().pollInterval(Duration.ofMillis(2)).atMost(Duration.ofMinutes(1)).until(() -> export.isDone() || !namesIn(out).isEmpty());
+            await().pollInterval(Duration.ofMillis(2))
+                    .atMost(Duration.ofMinutes(1))
+                    .until(() -> export.isDone() || !namesIn(out).isEmpty());
             cluster.nodes().getLast().kill();
 
             exported = export.join().json();
@@ -56,7 +62,8 @@ class ExportDuringKillTest extends LedgerCluster {
                         "select count(*), count(distinct key), count(distinct sum) filter (key::int < %1$d), sum(sum) filter (key::int >= %1$d) from '%2$s'"
                                 .formatted(BUSY_USERS, file))) {
             assertThat(found.next()).isTrue();
-            assertThat(List.of(found.getInt(1), found.getInt(2), found.getInt(3), found.getInt(4))).containsExactly(USERS, USERS, 1, USERS - BUSY_USERS);
+            assertThat(List.of(found.getInt(1), found.getInt(2), found.getInt(3), found.getInt(4)))
+                    .containsExactly(USERS, USERS, 1, USERS - BUSY_USERS);
         }
     }
 
@@ -70,7 +77,9 @@ class ExportDuringKillTest extends LedgerCluster {
     private static void pay(Tidetable client, int first, int count) {
         var batch = new EventBatch(client.source("payments"));
         for (int user = first; user < first + count; user++)
-            batch.setString(batch.source().field("user"), Integer.toString(user)).setLong(batch.source().field("amount_cents"), 1).endEvent();
+            batch.setString(batch.source().field("user"), Integer.toString(user))
+                    .setLong(batch.source().field("amount_cents"), 1)
+                    .endEvent();
         Futures.await(client.send(UUID.randomUUID().toString(), 0, batch));
     }
 }

@@ -1,50 +1,52 @@
 package io.tidetable.system.derived;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.History;
+import io.tidetable.client.Query;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import io.tidetable.net.auth.AccountsFile;
+import io.tidetable.net.auth.Grant;
 import io.tidetable.tools.cluster.ClusterFolder;
-import org.junit.jupiter.api.Test;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.UUID;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import redis.clients.jedis.Jedis;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
-import io.tidetable.net.auth.Grant;
-import io.tidetable.net.auth.AccountsFile;
-import io.tidetable.client.Update;
-import io.tidetable.client.Tidetable;
-import io.tidetable.client.Session;
-import io.tidetable.client.RowKey;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.Query;
-import io.tidetable.client.History;
-import io.tidetable.client.Futures;
-import io.tidetable.client.EventBatch;
-import io.tidetable.client.ClientOptions;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Jedis;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Histories and indexes through each interface and for each kind of account, in main and in a named job. */
 @Timeout(180)
 class HistoryAndIndexJobsTest {
-    private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @TempDir
     static Path folder;
@@ -56,7 +58,18 @@ class HistoryAndIndexJobsTest {
     @BeforeAll
     static void start() throws IOException {
         members = Members.start(folder.resolve("cluster"), "main", options -> options, "derived=1");
-        members.run("job", "deploy", folder.resolve("members.jar"), "--name", "club", "--partitions", 8, "--param", "derived=1", "--param", "prefix=club_")
+        members.run(
+                        "job",
+                        "deploy",
+                        folder.resolve("members.jar"),
+                        "--name",
+                        "club",
+                        "--partitions",
+                        8,
+                        "--param",
+                        "derived=1",
+                        "--param",
+                        "prefix=club_")
                 .json();
     }
 
@@ -74,13 +87,18 @@ class HistoryAndIndexJobsTest {
             Session session = moderator.session();
             session.update(Update.of(ann).set("banned", true));
             assertThat(session.history(ann).changes()).hasSize(1);
-            assertThat(session.getAsOf(ann, System.currentTimeMillis()).row().getBoolean("banned")).isTrue();
-            assertThat(post(table + "/rows/ann", "{\"set\": {\"banned\": false}}")).isEqualTo(200);
+            assertThat(session.getAsOf(ann, System.currentTimeMillis()).row().getBoolean("banned"))
+                    .isTrue();
+            assertThat(post(table + "/rows/ann", "{\"set\": {\"banned\": false}}"))
+                    .isEqualTo(200);
             session.sync();
             history = session.history(ann);
         }
         History.Change ban = history.changes().getLast();
-        assertThat(history.changes()).extracting(History.Change::account).startsWith("anonymous").hasSize(2);
+        assertThat(history.changes())
+                .extracting(History.Change::account)
+                .startsWith("anonymous")
+                .hasSize(2);
         assertThat(ban.account()).startsWith("account");
 
         JsonNode listed = get(table + "/rows/ann/history").body;
@@ -89,12 +107,22 @@ class HistoryAndIndexJobsTest {
                                 + "'before':{'email':'','banned':false},'after':{'email':'','banned':true}}")
                         .replace('\'', '"')
                         .formatted(ban.epoch(), ban.timeMillis(), ban.account()));
-        assertThat(get(table + "/rows/ann?fields=banned&as_of=" + ban.timeMillis()).body.get("row")).hasToString("{\"banned\":true}");
-        assertThat(get(table + "/rows/ann?as_of=" + (ban.timeMillis() - 1)).status).isEqualTo(404);
+        assertThat(get(table + "/rows/ann?fields=banned&as_of=" + ban.timeMillis())
+                        .body
+                        .get("row"))
+                .hasToString("{\"banned\":true}");
+        assertThat(get(table + "/rows/ann?as_of=" + (ban.timeMillis() - 1)).status)
+                .isEqualTo(404);
         assertThat(members.run("history", table, "ann").json().get("changes")).isEqualTo(listed.get("changes"));
-        assertThat(members.run("history", table, "ann", "--as-of", Instant.ofEpochMilli(ban.timeMillis())).json().at("/row/banned").asBoolean()).isTrue();
-        assertThat(redis("TT.HISTORY", table + ":ann")).contains("update, " + ban.account() + ", null, [email, , banned, 1]");
-        assertThat(redis("TT.ASOF", table + ":ann", "" + ban.timeMillis(), "banned")).endsWith("0, [banned, 1]]");
+        assertThat(members.run("history", table, "ann", "--as-of", Instant.ofEpochMilli(ban.timeMillis()))
+                        .json()
+                        .at("/row/banned")
+                        .asBoolean())
+                .isTrue();
+        assertThat(redis("TT.HISTORY", table + ":ann"))
+                .contains("update, " + ban.account() + ", null, [email, , banned, 1]");
+        assertThat(redis("TT.ASOF", table + ":ann", "" + ban.timeMillis(), "banned"))
+                .endsWith("0, [banned, 1]]");
     }
 
     @Test
@@ -110,10 +138,12 @@ class HistoryAndIndexJobsTest {
     @Test
     void aKeyMayStillEndInHistory() {
         for (String table : List.of("members", "teams"))
-            members.run("update", table, "a/history", "--set", table.equals("teams") ? "size=1" : "score=1").json();
+            members.run("update", table, "a/history", "--set", table.equals("teams") ? "size=1" : "score=1")
+                    .json();
         members.client().session().sync();
 
-        assertThat(get("members/rows/a%2Fhistory").body.at("/row/score").asLong()).isOne();
+        assertThat(get("members/rows/a%2Fhistory").body.at("/row/score").asLong())
+                .isOne();
         assertThat(get("teams/rows/a/history").body.at("/row/size").asLong()).isOne();
         assertThat(get("teams/rows/b/history").body.get("message").asString()).contains("has no history");
     }
@@ -121,22 +151,32 @@ class HistoryAndIndexJobsTest {
     @Test
     void noClientButAnAdminCanAlterAHistoryAndNoImportPassesItBy() throws IOException {
         String log = "members:history:log";
-        Path rows = Files.writeString(folder.resolve("rows.jsonl"), "{\"key\": \"cy\", \"row\": {\"email\": \"cy@example.com\"}}");
+        Path rows = Files.writeString(
+                folder.resolve("rows.jsonl"), "{\"key\": \"cy\", \"row\": {\"email\": \"cy@example.com\"}}");
         members.run("import", "members", rows, "--no-changes").json();
         try (Tidetable client = account("read", "update", "ingest")) {
             Session session = client.session();
-            assertThatThrownBy(() -> session.update(Update.of(log, "cy").delete())).hasMessageContaining("admin right");
-            assertThatThrownBy(() -> session.update(Update.of(log, "cy").set("count", 0))).hasMessageContaining("only the cluster");
-            assertThatThrownBy(() -> session.update(Update.of("members:index:email", "cy@example.com").delete())).hasMessageContaining("only the cluster");
+            assertThatThrownBy(() -> session.update(Update.of(log, "cy").delete()))
+                    .hasMessageContaining("admin right");
+            assertThatThrownBy(() -> session.update(Update.of(log, "cy").set("count", 0)))
+                    .hasMessageContaining("only the cluster");
+            assertThatThrownBy(() -> session.update(
+                            Update.of("members:index:email", "cy@example.com").delete()))
+                    .hasMessageContaining("only the cluster");
             for (String source : List.of("import:" + log, "retry:derive:" + log)) {
                 var batch = new EventBatch(client.source(source));
-batch.setString(0, "cy").endEvent();
-                assertThatThrownBy(() -> Futures.await(client.send("mine", 0, batch))).hasMessageContaining("admin right");
+                batch.setString(0, "cy").endEvent();
+                assertThatThrownBy(() -> Futures.await(client.send("mine", 0, batch)))
+                        .hasMessageContaining("admin right");
             }
 
             session.sync();
-            assertThat(session.history(RowKey.of("members", "cy")).changes()).extracting(History.Change::cause).containsExactly(History.Cause.IMPORT);
-            assertThat(session.query(Query.of("members").by("email:cy@example.com")).rows()).hasSize(1);
+            assertThat(session.history(RowKey.of("members", "cy")).changes())
+                    .extracting(History.Change::cause)
+                    .containsExactly(History.Cause.IMPORT);
+            assertThat(session.query(Query.of("members").by("email:cy@example.com"))
+                            .rows())
+                    .hasSize(1);
         }
     }
 
@@ -146,17 +186,30 @@ batch.setString(0, "cy").endEvent();
         try (Tidetable client = account("read:table=" + table, "update:table=" + table)) {
             Session session = client.session();
             for (String key : List.of("di", "ed", "flo"))
-                session.update(Update.of(table, key).set("email", "shared@example.com").set("score", key.length()));
+                session.update(
+                        Update.of(table, key).set("email", "shared@example.com").set("score", key.length()));
             Query shared = Query.of(table).by("email:shared@example.com");
 
             assertThat(session.query(shared).rows()).hasSize(3);
-            assertThat(session.query(shared.where("score>2").fields("banned")).rows()).singleElement().matches(entry -> entry.row().toString().equals("{\"banned\":false}"));
-            assertThatThrownBy(() -> session.query(shared.limit(2))).isInstanceOf(RefusedException.class).hasMessageContaining("raise the limit");
-            assertThat(session.query(Query.of(table).where("email:shared@example.com").limit(2)).rows()).hasSizeLessThan(3);
+            assertThat(session.query(shared.where("score>2").fields("banned")).rows())
+                    .singleElement()
+                    .matches(entry -> entry.row().toString().equals("{\"banned\":false}"));
+            assertThatThrownBy(() -> session.query(shared.limit(2)))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("raise the limit");
+            assertThat(session.query(Query.of(table)
+                                    .where("email:shared@example.com")
+                                    .limit(2))
+                            .rows())
+                    .hasSizeLessThan(3);
         }
         for (String word : List.of("by", "where"))
-            assertThat(get(table + "/rows?" + word + "=email:shared@example.com").body.findValuesAsString("key")).containsExactly("di", "ed", "flo");
-        assertThat(redis("TT.QUERY", table, "BY", "email:shared@example.com", "FIELDS", "1", "score")).contains("[flo, [score, 3]]");
+            assertThat(get(table + "/rows?" + word + "=email:shared@example.com")
+                            .body
+                            .findValuesAsString("key"))
+                    .containsExactly("di", "ed", "flo");
+        assertThat(redis("TT.QUERY", table, "BY", "email:shared@example.com", "FIELDS", "1", "score"))
+                .contains("[flo, [score, 3]]");
         assertThat(refusal(table + "/rows?by=score:3")).contains("[email, team]");
     }
 
@@ -166,35 +219,50 @@ batch.setString(0, "cy").endEvent();
         Session session = members.client().session();
         session.sync();
 
-        assertThatThrownBy(() -> session.query(Query.of("members").by("team:crowd"))).hasMessageContaining("has 1001 rows now");
-        assertThat(session.query(Query.of("members").where("team:crowd").limit(500)).rows()).isNotEmpty();
+        assertThatThrownBy(() -> session.query(Query.of("members").by("team:crowd")))
+                .hasMessageContaining("has 1001 rows now");
+        assertThat(session.query(Query.of("members").where("team:crowd").limit(500))
+                        .rows())
+                .isNotEmpty();
     }
 
     private static Tidetable account(String... rights) throws IOException {
         String name = "account" + UUID.randomUUID().toString().substring(0, 8);
         String secret = AccountsFile.add(
-                new ClusterFolder(members.cluster().dir()).secrets().accounts(), name, Stream.of(rights).map(Grant::parse).toList());
-        List<String> nodes = members.client().map().nodes().stream().map(node -> node.address()).toList();
+                new ClusterFolder(members.cluster().dir()).secrets().accounts(),
+                name,
+                Stream.of(rights).map(Grant::parse).toList());
+        List<String> nodes = members.client().map().nodes().stream()
+                .map(node -> node.address())
+                .toList();
         for (String node : nodes)
             await().atMost(Members.PATIENCE).ignoreExceptions().untilAsserted(() -> {
-                try (Tidetable client = Tidetable.connect(ClientOptions.of(List.of(node)).withCredentials(name, secret))) {
+                try (Tidetable client =
+                        Tidetable.connect(ClientOptions.of(List.of(node)).withCredentials(name, secret))) {
                     client.job("club");
                 }
             });
-        return Tidetable.connect(ClientOptions.of(nodes).withCredentials(name, secret).withTimeout(Members.PATIENCE));
+        return Tidetable.connect(
+                ClientOptions.of(nodes).withCredentials(name, secret).withTimeout(Members.PATIENCE));
     }
 
     private static HttpRequest.Builder request(String target) {
-        return HttpRequest.newBuilder(URI.create("http://" + members.cluster().nodes().getFirst().address().http() + "/v1/tables/" + target));
+        return HttpRequest.newBuilder(URI.create(
+                "http://" + members.cluster().nodes().getFirst().address().http() + "/v1/tables/" + target));
     }
 
     private static int post(String target, String body) {
-        var request = request(target).header("Idempotency-Key", UUID.randomUUID().toString()).POST(HttpRequest.BodyPublishers.ofString(body));
-        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding()).join().statusCode();
+        var request = request(target)
+                .header("Idempotency-Key", UUID.randomUUID().toString())
+                .POST(HttpRequest.BodyPublishers.ofString(body));
+        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+                .join()
+                .statusCode();
     }
 
     private static Answer get(String target) {
-        var response = HTTP.sendAsync(request(target).build(), HttpResponse.BodyHandlers.ofString()).join();
+        var response = HTTP.sendAsync(request(target).build(), HttpResponse.BodyHandlers.ofString())
+                .join();
         return new Answer(response.statusCode(), JsonMapper.shared().readTree(response.body()));
     }
 
@@ -212,7 +280,8 @@ batch.setString(0, "cy").endEvent();
     }
 
     private static String text(@Nullable Object reply) {
-        if (reply instanceof List<?> parts) return parts.stream().map(HistoryAndIndexJobsTest::text).toList().toString();
+        if (reply instanceof List<?> parts)
+            return parts.stream().map(HistoryAndIndexJobsTest::text).toList().toString();
         return reply instanceof byte[] bulk ? new String(bulk, StandardCharsets.UTF_8) : String.valueOf(reply);
     }
 }

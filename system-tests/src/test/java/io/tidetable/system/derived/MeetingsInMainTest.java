@@ -1,6 +1,5 @@
 package io.tidetable.system.derived;
 
-
 class MeetingsInMainTest extends Meetings {
     MeetingsInMainTest() {
         super("main");

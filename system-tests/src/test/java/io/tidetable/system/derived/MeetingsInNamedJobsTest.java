@@ -1,6 +1,5 @@
 package io.tidetable.system.derived;
 
-
 class MeetingsInNamedJobsTest extends Meetings {
     MeetingsInNamedJobsTest() {
         super("club");

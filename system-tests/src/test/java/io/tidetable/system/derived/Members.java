@@ -1,30 +1,31 @@
 package io.tidetable.system.derived;
 
-import java.nio.file.NoSuchFileException;
-import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Row;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import io.tidetable.system.support.LedgerJob;
+import io.tidetable.system.support.MembersJob;
+import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.tools.cluster.LocalNode;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-import java.util.function.IntFunction;
-import java.util.function.Function;
-import java.util.Map;
-import io.tidetable.system.support.Run;
-import io.tidetable.system.support.MembersJob;
-import io.tidetable.system.support.LedgerJob;
-import io.tidetable.client.Update;
-import io.tidetable.client.Tidetable;
-import io.tidetable.client.Row;
-import io.tidetable.client.Futures;
-import io.tidetable.client.EventBatch;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A cluster that runs {@link MembersJob} as main or under a name. */
 record Members(LocalCluster cluster, Tidetable client, String job) implements AutoCloseable {
@@ -32,15 +33,17 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
     static final Duration PATIENCE = Duration.ofSeconds(90);
 
     /** @param parameters as {@code NAME=VALUE} */
-    static Members start(Path folder, String job, UnaryOperator<LocalCluster.Options> settings, String... parameters) throws IOException {
+    static Members start(Path folder, String job, UnaryOperator<LocalCluster.Options> settings, String... parameters)
+            throws IOException {
         Members members = empty(folder, job, settings);
         Stream<Object> named = job.equals("main") ? Stream.of() : Stream.of("--partitions", 8);
         members.deploy(Stream.of(
-                        Stream.of(LedgerJob.writeJar(MembersJob.class, folder.resolveSibling("members.jar"))),
-                        named,
-                        Stream.of(parameters).flatMap(parameter -> Stream.of("--param", parameter)))
-                .flatMap(part -> part)
-                .toArray()).json();
+                                Stream.of(LedgerJob.writeJar(MembersJob.class, folder.resolveSibling("members.jar"))),
+                                named,
+                                Stream.of(parameters).flatMap(parameter -> Stream.of("--param", parameter)))
+                        .flatMap(part -> part)
+                        .toArray())
+                .json();
         Futures.await(members.client.refresh());
         return members;
     }
@@ -53,7 +56,8 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
                 .with("memory-limit", "4GiB")
                 .with("workers", 2);
         var cluster = LocalCluster.start(folder, settings.apply(options));
-        return new Members(cluster, Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofSeconds(60))), job);
+        return new Members(
+                cluster, Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofSeconds(60))), job);
     }
 
     Run run(Object... arguments) {
@@ -61,7 +65,8 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
     }
 
     Run deploy(Object... arguments) {
-        return run(Stream.concat(Stream.of("job", "deploy", "--name", job), Stream.of(arguments)).toArray());
+        return run(Stream.concat(Stream.of("job", "deploy", "--name", job), Stream.of(arguments))
+                .toArray());
     }
 
     void update(String member, String field, String value) {
@@ -72,14 +77,21 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
     void move(IntStream numbers, IntFunction<String> team, long timeMillis) {
         Tidetable own = client.job(job);
         var batch = new EventBatch(own.source("moves"));
-        numbers.forEach(number -> batch.setString(0, "m" + number).setString(1, team.apply(number)).setLong(2, timeMillis).endEvent());
+        numbers.forEach(number -> batch.setString(0, "m" + number)
+                .setString(1, team.apply(number))
+                .setLong(2, timeMillis)
+                .endEvent());
         Futures.await(own.send(UUID.randomUUID().toString(), 0, batch));
     }
 
     <T> Map<String, T> scan(String table, Function<Row, T> value) {
         return client.job(job).withSnapshot(snapshot -> {
             Map<String, T> rows = new ConcurrentHashMap<>();
-            snapshot.scan(table, 2, page -> page.forEach((key, row) -> rows.put(new String(key, StandardCharsets.UTF_8), value.apply(row))));
+            snapshot.scan(
+                    table,
+                    2,
+                    page -> page.forEach(
+                            (key, row) -> rows.put(new String(key, StandardCharsets.UTF_8), value.apply(row))));
             return rows;
         });
     }
@@ -89,7 +101,9 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
         for (LocalNode node : cluster.nodes()) {
             try (Stream<Path> files = Files.walk(node.dir())) {
                 for (Path file : files.filter(Files::isRegularFile).toList())
-                    assertThat(contentOf(file).contains(text)).as(file.toString()).isFalse();
+                    assertThat(contentOf(file).contains(text))
+                            .as(file.toString())
+                            .isFalse();
             }
         }
     }

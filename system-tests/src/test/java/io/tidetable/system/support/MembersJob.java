@@ -1,13 +1,13 @@
 package io.tidetable.system.support;
 
+import io.tidetable.api.Changes;
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Span;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
 import java.time.Duration;
 import java.util.List;
-import io.tidetable.api.Table;
-import io.tidetable.api.StringField;
-import io.tidetable.api.Span;
-import io.tidetable.api.JobBuilder;
-import io.tidetable.api.Job;
-import io.tidetable.api.Changes;
 
 /**
  * Events move members between teams. The tables' names start with {@code prefix}. With {@code derived}, the members have a history,
@@ -38,7 +38,10 @@ public final class MembersJob implements Job {
                     .count("moves_1h");
         }
         if (job.intParameter("derived", 0) == 0) return;
-        members.keepHistory(Duration.ofHours(1), banned, email).index(email).index(team).rankBy(score, team);
+        members.keepHistory(Duration.ofHours(1), banned, email)
+                .index(email)
+                .index(team)
+                .rankBy(score, team);
         countTeams(job, members.changesWithExistingRows("teams"), team, job.table(prefix + "teams"));
     }
 

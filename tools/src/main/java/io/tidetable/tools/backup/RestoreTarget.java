@@ -1,6 +1,5 @@
 package io.tidetable.tools.backup;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
@@ -17,6 +16,7 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.kind.TableKind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -97,7 +97,8 @@ public final class CsvEvents {
                 remarks.unknownColumn(column + 1, header.names().get(column));
         }
         for (Catalog.Field field : header.missing(spool.source()))
-            if (!spool.isFilledFromKey(field.name())) remarks.say("there is no column for '" + field.name() + "', so it has its default");
+            if (!spool.isFilledFromKey(field.name()))
+                remarks.say("there is no column for '" + field.name() + "', so it has its default");
     }
 
     private void take(long line, List<CsvCell> cells) throws IOException {
@@ -315,7 +316,8 @@ public final class CsvEvents {
         if (field.required() && field.type() == FieldType.STRING && text.endsWith(".0") && text.matches("[0-9]+\\.0"))
             remarks.sayOnce(
                     "point " + field.name(),
-                    "field '" + field.name() + "' has '" + text + "'. It is taken as text, and so is another key than the whole number.");
+                    "field '" + field.name() + "' has '" + text
+                            + "'. It is taken as text, and so is another key than the whole number.");
         try {
             into.set(number, Values.parse(field, withPoint(field, text)));
         } catch (RefusedException e) {

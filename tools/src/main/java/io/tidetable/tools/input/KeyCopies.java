@@ -1,16 +1,16 @@
 package io.tidetable.tools.input;
 
+import io.tidetable.client.Schema;
+import io.tidetable.client.Where;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.BitSet;
 import java.util.Arrays;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Packed;
-import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Condition;
-import io.tidetable.client.Where;
-import io.tidetable.client.Schema;
+import java.util.BitSet;
 
 /** Gives some fields of imported rows the value of the row's key, which is each record's first field. */
 final class KeyCopies {
@@ -19,7 +19,8 @@ final class KeyCopies {
     static byte[] in(byte[] batch, Schema source, BitSet fields) {
         var out = new ByteArrayOutputStream();
         for (var in = new PackedReader(batch, 0, batch.length); in.hasMore(); )
-            out.writeBytes(Packed.sized(filled(Arrays.copyOfRange(batch, in.skip(in.length()), in.position()), source, fields)));
+            out.writeBytes(Packed.sized(
+                    filled(Arrays.copyOfRange(batch, in.skip(in.length()), in.position()), source, fields)));
         return out.toByteArray();
     }
 
@@ -33,7 +34,10 @@ final class KeyCopies {
             Catalog.Field field = source.fields().get(number);
             int start = in.position();
             int size = in.hasMore() ? in.skipValue(field.type()) : 0;
-            if (fields.get(number)) out.writeBytes(new Where(field.name(), Condition.Comparison.EQUAL, key).resolve(source).value());
+            if (fields.get(number))
+                out.writeBytes(new Where(field.name(), Condition.Comparison.EQUAL, key)
+                        .resolve(source)
+                        .value());
             else if (size > 0) out.write(record, start, size);
             else out.writeBytes(new byte[field.type() == FieldType.DOUBLE ? Double.BYTES : 1]);
         }

@@ -65,12 +65,17 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
     public DutyChange withDerived(Catalog before, Catalog after) {
         Stream<Duty> repeats = after.derivations().fills().stream()
                 .filter(fill -> fill.walks() && before.tableIndex(fill.table()) >= 0)
-                .filter(fill -> before.derivations().fill(fill.table(), fill.name()).isEmpty())
+                .filter(fill ->
+                        before.derivations().fill(fill.table(), fill.name()).isEmpty())
                 .filter(fill -> fill.reaches().stream().anyMatch(table -> before.tableIndex(table) >= 0))
                 .map(fill -> new Duty(Duty.Kind.EXISTING, fill.table() + "." + fill.name()));
         return new DutyChange(
-                Stream.of(running.stream(), windows(before), histories(before), repeats).flatMap(each -> each).toList(),
-                Stream.of(next.stream(), windows(after), histories(after)).flatMap(each -> each).toList(),
+                Stream.of(running.stream(), windows(before), histories(before), repeats)
+                        .flatMap(each -> each)
+                        .toList(),
+                Stream.of(next.stream(), windows(after), histories(after))
+                        .flatMap(each -> each)
+                        .toList(),
                 named);
     }
 

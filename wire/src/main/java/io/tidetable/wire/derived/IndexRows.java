@@ -1,11 +1,11 @@
 package io.tidetable.wire.derived;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.PackedReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * An index has a row for each value but the field's default. The row counts the table's rows with that value, and has their keys,

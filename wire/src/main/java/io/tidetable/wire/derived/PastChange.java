@@ -1,12 +1,12 @@
 package io.tidetable.wire.derived;
 
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Packed;
 
 /**
  * One change in a row's history. A history's row has these one after another, oldest first:

@@ -116,7 +116,8 @@ public sealed interface TableKind {
     /** Whether this table's rows belong to the rows of the same keys in that table, and so must go when those are erased. */
     default boolean belongsTo(String table) {
         return (this instanceof Held held && held.table.equals(table))
-                || (this instanceof Panes panes && panes.table.equals(table)) || (this instanceof History history && history.table.equals(table));
+                || (this instanceof Panes panes && panes.table.equals(table))
+                || (this instanceof History history && history.table.equals(table));
     }
 
     /** Whether that table is a window's, or was until it was dropped or replaced. */

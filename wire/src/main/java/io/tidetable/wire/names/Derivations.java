@@ -1,10 +1,10 @@
 package io.tidetable.wire.names;
 
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What the current job has the cluster derive from its tables.

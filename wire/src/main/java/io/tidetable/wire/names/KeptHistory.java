@@ -1,10 +1,10 @@
 package io.tidetable.wire.names;
 
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 
 /**
  * What a job keeps of a table's past.
@@ -21,7 +21,8 @@ public record KeptHistory(
     private KeptHistory then(long otherMillis, int otherChanges, List<String> fields, long sinceMillis) {
         Map<String, Long> dates = new TreeMap<>();
         for (String field : fields) dates.put(field, since.getOrDefault(field, sinceMillis));
-        if (otherMillis <= keepMillis) return new KeptHistory(otherMillis, otherChanges, dates, shorterMillis, lengthenedAt);
+        if (otherMillis <= keepMillis)
+            return new KeptHistory(otherMillis, otherChanges, dates, shorterMillis, lengthenedAt);
         long shortest = shorterMillis == 0 ? keepMillis : Math.min(shorterMillis, keepMillis);
         return new KeptHistory(otherMillis, otherChanges, dates, shortest, UNDATED);
     }

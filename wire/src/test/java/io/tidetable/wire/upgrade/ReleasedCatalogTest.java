@@ -1,6 +1,5 @@
 package io.tidetable.wire.upgrade;
 
-import io.tidetable.wire.names.Derivations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Catalog;
@@ -9,6 +8,7 @@ import io.tidetable.wire.DeployTimes;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.names.Derivations;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,9 @@ class ReleasedCatalogTest {
                         Feeds.NONE,
                         false,
                         Map.of(),
-                        List.of(), Map.of(), Derivations.NONE));
+                        List.of(),
+                        Map.of(),
+                        Derivations.NONE));
         var timers = new TimerDates(TimerDates.Kind.NAMED, Map.of("t.due", 10L), 0, 13, new TimerDates.Gap(11, 12));
         assertThat(catalog.times()).isEqualTo(new DeployTimes(timers, Map.of("t", 14L), Map.of("output:o", 15L), 9000));
     }

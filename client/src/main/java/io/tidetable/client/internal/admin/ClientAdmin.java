@@ -264,7 +264,8 @@ public final class ClientAdmin implements Admin {
     private long free(List<String> dropped, LongConsumer progress) {
         long rows = 0;
         for (String table : dropped) {
-            if (TableKind.of(table) instanceof TableKind.Replaced was && Catalog.isBuiltIn(was.formerName())) deleteRows(table, List.of(), none -> {});
+            if (TableKind.of(table) instanceof TableKind.Replaced was && Catalog.isBuiltIn(was.formerName()))
+                deleteRows(table, List.of(), none -> {});
             else rows += deleteRows(table, List.of(), progress);
         }
         return rows;

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
@@ -21,6 +20,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.erasure.KeyField;
 import io.tidetable.wire.erasure.KeyHolder;
+import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -63,7 +63,10 @@ final class Deletions {
         rows.addAll(inDroppedTables(named));
         rows.addAll(named);
         session.sync();
-        int existed = existing(rows.stream().filter(row -> !(TableKind.of(row.table()) instanceof TableKind.History)).toList()).size();
+        int existed = existing(rows.stream()
+                        .filter(row -> !(TableKind.of(row.table()) instanceof TableKind.History))
+                        .toList())
+                .size();
         // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
         // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
         int passesLeft = client.map().catalog().tables().size();
@@ -93,7 +96,9 @@ final class Deletions {
             // A resend that has read a letter before it went would still apply it.
             if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
             else if (passesLeft-- == 0
-                    || (traces.ownLetters().isEmpty() && traces.unindexed().isEmpty() && existing(own).isEmpty())) break;
+                    || (traces.ownLetters().isEmpty()
+                            && traces.unindexed().isEmpty()
+                            && existing(own).isEmpty())) break;
         }
 
         List<KeyHolder> holders =

@@ -1,12 +1,12 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.wire.derived.IndexRows;
-import io.tidetable.wire.kind.TableKind;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Snapshot;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.derived.IndexRows;
 import io.tidetable.wire.erasure.KeyField;
+import io.tidetable.wire.kind.TableKind;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -25,7 +25,12 @@ import java.util.stream.Collectors;
  * @param tables those in which a key was found
  * @param resends shows whether a resend may hold letters in its memory
  */
-record Traces(List<RowKey> ownLetters, List<RowKey> unindexed, List<String> namedLetters, Set<String> tables, ResendStream resends) {
+record Traces(
+        List<RowKey> ownLetters,
+        List<RowKey> unindexed,
+        List<String> namedLetters,
+        Set<String> tables,
+        ResendStream resends) {
     static final Traces NONE = new Traces(List.of(), List.of(), List.of(), Set.of(), ResendStream.UNUSED);
 
     private static final int SCAN_THREADS = 4;
@@ -59,17 +64,23 @@ record Traces(List<RowKey> ownLetters, List<RowKey> unindexed, List<String> name
                             if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
                         }));
         }
-        return new Traces(List.copyOf(own), unindexed(snapshot, keys), List.copyOf(others), tables, ResendStream.in(snapshot));
+        return new Traces(
+                List.copyOf(own), unindexed(snapshot, keys), List.copyOf(others), tables, ResendStream.in(snapshot));
     }
 
     private static List<RowKey> unindexed(Snapshot snapshot, Set<ByteBuffer> keys) {
         Queue<RowKey> found = new ConcurrentLinkedQueue<>();
         for (Catalog.Table table : snapshot.catalog().tables())
-            if (table.kind() instanceof TableKind.Replaced replaced && TableKind.of(replaced.formerName()) instanceof TableKind.Index)
-                snapshot.scan(table.name(), SCAN_THREADS, page -> page.forEach((value, row) -> {
-                    if (IndexRows.keysIn(row.getBytes(IndexRows.KEYS)).stream().map(ByteBuffer::wrap).anyMatch(keys::contains))
-                        found.add(new RowKey(table.name(), value));
-                }));
+            if (table.kind() instanceof TableKind.Replaced replaced
+                    && TableKind.of(replaced.formerName()) instanceof TableKind.Index)
+                snapshot.scan(
+                        table.name(),
+                        SCAN_THREADS,
+                        page -> page.forEach((value, row) -> {
+                            if (IndexRows.keysIn(row.getBytes(IndexRows.KEYS)).stream()
+                                    .map(ByteBuffer::wrap)
+                                    .anyMatch(keys::contains)) found.add(new RowKey(table.name(), value));
+                        }));
         return List.copyOf(found);
     }
 }

@@ -1,16 +1,16 @@
 package io.tidetable.client.internal.derived;
 
-import java.util.function.ObjIntConsumer;
-import java.util.concurrent.CompletableFuture;
-import io.tidetable.wire.Request;
-import io.tidetable.wire.Reply;
-import io.tidetable.client.internal.net.Topology;
-import io.tidetable.client.internal.net.NodeCall;
-import io.tidetable.client.internal.net.MapCall;
-import io.tidetable.client.internal.net.Dispatcher;
-import io.tidetable.client.internal.net.Deadline;
-import io.tidetable.client.RowSet;
 import io.tidetable.client.ReadSet;
+import io.tidetable.client.RowSet;
+import io.tidetable.client.internal.net.Deadline;
+import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.client.internal.net.MapCall;
+import io.tidetable.client.internal.net.NodeCall;
+import io.tidetable.client.internal.net.Topology;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 
 /** The blocking calls of one read of a history or an index, in one job and for one session. */
 public record DerivedReads(Dispatcher dispatcher, Deadline deadline, Reader reader, KnownFacts known) {

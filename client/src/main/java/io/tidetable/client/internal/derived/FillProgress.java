@@ -1,15 +1,15 @@
 package io.tidetable.client.internal.derived;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
+import io.tidetable.client.Row;
+import io.tidetable.client.Snapshot;
+import io.tidetable.wire.derived.FillRows;
+import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.Derivations;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
-import io.tidetable.wire.names.Derivations;
-import io.tidetable.wire.kind.TableKind;
-import io.tidetable.wire.derived.FillRows;
-import io.tidetable.client.Snapshot;
-import io.tidetable.client.Row;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /** How far the indexes, and the other flows that start with a table's existing rows, have got with those. */
 public final class FillProgress {
@@ -30,9 +30,12 @@ public final class FillProgress {
             if (!fill.walks()) continue;
             String table = new TableKind.Fill(fill.table(), fill.name()).name();
             left.put(table, 0);
-            snapshot.scan(table, 1, page -> page.forEach((key, row) -> {
-                if (Arrays.equals(key, sumKey)) left.put(table, percent(row));
-            }));
+            snapshot.scan(
+                    table,
+                    1,
+                    page -> page.forEach((key, row) -> {
+                        if (Arrays.equals(key, sumKey)) left.put(table, percent(row));
+                    }));
         }
         left.values().removeIf(percent -> percent == DONE);
         return left;

@@ -1,18 +1,18 @@
 package io.tidetable.client.internal.derived;
 
-import io.tidetable.client.Schema;
-import java.util.List;
-import io.tidetable.wire.names.KeptHistory;
-import io.tidetable.wire.kind.TableKind;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Catalog;
-import io.tidetable.client.internal.net.Topology;
-import io.tidetable.client.Selection;
-import io.tidetable.client.RowSet;
-import io.tidetable.client.RowKey;
-import io.tidetable.client.RefusedException;
 import io.tidetable.client.ReadSet;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.RowSet;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Selection;
+import io.tidetable.client.internal.net.Topology;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.KeptHistory;
+import java.util.List;
 
 /** Reads a row and its history at one epoch, and finds that epoch's batch time, by which the history's reach is judged. */
 public final class HistoryRead {
@@ -28,10 +28,15 @@ public final class HistoryRead {
             Topology topology = calls.topology();
             Catalog catalog = topology.map().catalog();
             Schema table = topology.table(key.table());
-            KeptHistory kept = catalog.derivations().history(key.table()).orElseThrow(() -> RowPast.noneOf(key.table()));
+            KeptHistory kept =
+                    catalog.derivations().history(key.table()).orElseThrow(() -> RowPast.noneOf(key.table()));
             RowSet rows = calls.read(
                     new ReadSet()
-                            .add(new Selection(key.table(), List.copyOf(kept.since().keySet())), key.key())
+                            .add(
+                                    new Selection(
+                                            key.table(),
+                                            List.copyOf(kept.since().keySet())),
+                                    key.key())
                             .add(Selection.all(new TableKind.History(key.table()).name()), key.key()),
                     leastEpoch);
             Reply.EpochTime time;
@@ -44,7 +49,9 @@ public final class HistoryRead {
             boolean stale = rows.anyStale(0, rows.size());
             long aheadMillis = throughMillis - time.timeMillis();
             if (time.catalogVersion() > catalog.version()) calls.fetchMap(rows.epoch());
-            else if (!stale && aheadMillis > 0 && aheadMillis < AWAITED_INTERVALS * (long) topology.map().intervalMillis())
+            else if (!stale
+                    && aheadMillis > 0
+                    && aheadMillis < AWAITED_INTERVALS * (long) topology.map().intervalMillis())
                 leastEpoch = rows.epoch() + 1;
             else return new RowPast(table, kept, rows.epoch(), stale, time.timeMillis(), rows.row(0), rows.row(1));
         }

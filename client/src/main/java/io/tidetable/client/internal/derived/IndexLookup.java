@@ -1,31 +1,31 @@
 package io.tidetable.client.internal.derived;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import java.util.Arrays;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import io.tidetable.wire.names.Derivations;
-import io.tidetable.wire.kind.TableKind;
-import io.tidetable.wire.derived.IndexRows;
-import io.tidetable.wire.derived.FillRows;
-import io.tidetable.wire.Refusal;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Packed;
-import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Condition;
-import io.tidetable.wire.Catalog;
-import io.tidetable.client.Selection;
-import io.tidetable.client.Schema;
-import io.tidetable.client.RowSet;
-import io.tidetable.client.Row;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.ReadSet;
-import io.tidetable.client.Query;
 import io.tidetable.client.Listing;
+import io.tidetable.client.Query;
+import io.tidetable.client.ReadSet;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowSet;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Selection;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.derived.FillRows;
+import io.tidetable.wire.derived.IndexRows;
+import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.names.Derivations;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a query from an index: reads the value's keys, and then those rows together with the keys again, at one epoch. */
 public final class IndexLookup {
@@ -41,7 +41,8 @@ public final class IndexLookup {
         }
 
         public RefusedException refusal() {
-            return new RefusedException(reason, getMessage() + ". With where in place of by, the query reads the whole table");
+            return new RefusedException(
+                    reason, getMessage() + ". With where in place of by, the query reads the whole table");
         }
     }
 
@@ -71,7 +72,8 @@ public final class IndexLookup {
         Derivations derivations = calls.topology().map().catalog().derivations();
         return conditions.stream()
                 .filter(test -> test.comparison() == Condition.Comparison.EQUAL)
-                .filter(test -> derivations.isIndexed(query.table(), shown.whole().fields().get(test.field()).name()))
+                .filter(test -> derivations.isIndexed(
+                        query.table(), shown.whole().fields().get(test.field()).name()))
                 .map(test -> new IndexLookup(calls, query, conditions, shown, test))
                 .filter(lookup -> IndexRows.covers(lookup.value.length))
                 .findFirst();
@@ -102,7 +104,10 @@ public final class IndexLookup {
     private long filledEpoch(long leastEpoch) {
         TableKind.Fill fill = index.fill();
         Derivations derivations = calls.topology().map().catalog().derivations();
-        if (derivations.fill(fill.table(), fill.flow()).filter(Derivations.Fill::walks).isEmpty()) return 0;
+        if (derivations
+                .fill(fill.table(), fill.flow())
+                .filter(Derivations.Fill::walks)
+                .isEmpty()) return 0;
         int number = calls.topology().table(index.name()).number();
         long known = calls.known().filledBy(number);
         if (known > 0) return known;
@@ -113,7 +118,9 @@ public final class IndexLookup {
         int percent = FillProgress.percent(read.row(0));
         if (percent < FillProgress.DONE)
             throw new Unanswered(
-                    Refusal.UNAVAILABLE, "the index on '%s' has taken in %d%% of the existing rows so far".formatted(index.field(), percent));
+                    Refusal.UNAVAILABLE,
+                    "the index on '%s' has taken in %d%% of the existing rows so far"
+                            .formatted(index.field(), percent));
         calls.known().sawFilled(number, read.epoch());
         return read.epoch();
     }
@@ -147,12 +154,15 @@ public final class IndexLookup {
         for (int place = 1; place < rows.size(); place++) {
             Row row = rows.row(place);
             byte[] key = reads.row(place).key();
-            if (row == null || !hasPrefix(key) || !conditions.stream().allMatch(test -> Rows.passes(row, test))) continue;
+            if (row == null || !hasPrefix(key) || !conditions.stream().allMatch(test -> Rows.passes(row, test)))
+                continue;
             var entry = new Listing.Entry(key, Rows.narrowed(row, shown));
             if (keep.test(entry)) found.add(entry);
         }
         if (found.size() > query.limit())
-            throw new Unanswered(Refusal.INVALID, "%d rows match, and an index gives one page: raise the limit".formatted(found.size()));
+            throw new Unanswered(
+                    Refusal.INVALID,
+                    "%d rows match, and an index gives one page: raise the limit".formatted(found.size()));
         found.sort(Comparator.comparing(Listing.Entry::key, Arrays::compareUnsigned));
         return new Listing(rows.epoch(), found, Listing.NO_CURSOR, rows.anyStale(0, rows.size()));
     }

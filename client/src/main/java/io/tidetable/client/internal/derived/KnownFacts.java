@@ -1,10 +1,10 @@
 package io.tidetable.client.internal.derived;
 
-import org.jspecify.annotations.Nullable;
+import io.tidetable.wire.Reply;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.Map;
-import io.tidetable.wire.Reply;
+import org.jspecify.annotations.Nullable;
 
 /** What a client has found out about one job, and what cannot change. It spares each later read a call. Any thread. */
 public final class KnownFacts {

@@ -1,21 +1,21 @@
 package io.tidetable.client.internal.derived;
 
-import io.tidetable.wire.Packed;
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
-import java.util.function.Function;
-import java.util.Collection;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import io.tidetable.wire.names.KeptHistory;
-import io.tidetable.wire.derived.PastChange;
-import io.tidetable.client.Schema;
-import io.tidetable.client.Row;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.ReadResult;
-import io.tidetable.client.Listing;
 import io.tidetable.client.History;
+import io.tidetable.client.Listing;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.derived.PastChange;
+import io.tidetable.wire.names.KeptHistory;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row and its history at one epoch.
@@ -25,7 +25,13 @@ import io.tidetable.client.History;
  * @param log the row of the history's table
  */
 public record RowPast(
-        Schema table, KeptHistory kept, long epoch, boolean stale, long nowMillis, @Nullable Row row, @Nullable Row log) {
+        Schema table,
+        KeptHistory kept,
+        long epoch,
+        boolean stale,
+        long nowMillis,
+        @Nullable Row row,
+        @Nullable Row log) {
     /** The newest changes that are kept, oldest first, and the time of the newest one that is not. */
     private record Kept(List<PastChange> changes, long droppedThrough) {}
 
@@ -36,17 +42,20 @@ public record RowPast(
     /** It leaves out the making of a row whose kept fields have their defaults. */
     public History history() {
         Kept all = changes();
-        long completeAfter = Math.max(all.droppedThrough, kept.completeAfter(nowMillis, kept.since().keySet()));
+        long completeAfter = Math.max(
+                all.droppedThrough, kept.completeAfter(nowMillis, kept.since().keySet()));
         List<History.Change> shown = new ArrayList<>();
         long bytes = 0;
         for (int i = all.changes.size() - 1; i >= 0; i--) {
             PastChange change = all.changes.get(i);
             if (change.timeMillis() <= nowMillis - kept.keepMillis()) break;
             List<PastChange.Value> values = valuesOf(change, kept.since().keySet());
-            if (change.exists() && values.stream().allMatch(value -> Arrays.equals(value.before(), value.after()))) continue;
+            if (change.exists() && values.stream().allMatch(value -> Arrays.equals(value.before(), value.after())))
+                continue;
             History.Change next = show(change, values);
             bytes += next.before().sizeBytes() + next.after().sizeBytes();
-            if (bytes > Listing.PAGE_BYTES) return new History(epoch, stale, Math.max(completeAfter, change.timeMillis()), shown);
+            if (bytes > Listing.PAGE_BYTES)
+                return new History(epoch, stale, Math.max(completeAfter, change.timeMillis()), shown);
             shown.add(next);
         }
         return new History(epoch, stale, completeAfter, shown);
@@ -86,11 +95,15 @@ public record RowPast(
         int surplus = Math.max(0, all.size() - kept.mostChanges());
         return new Kept(
                 all.subList(surplus, all.size()),
-                surplus == 0 ? log.getLong(PastChange.DROPPED_THROUGH) : all.get(surplus - 1).timeMillis());
+                surplus == 0
+                        ? log.getLong(PastChange.DROPPED_THROUGH)
+                        : all.get(surplus - 1).timeMillis());
     }
 
     private List<PastChange.Value> valuesOf(PastChange change, Collection<String> fields) {
-        return change.values().stream().filter(value -> fields.contains(nameOf(value))).toList();
+        return change.values().stream()
+                .filter(value -> fields.contains(nameOf(value)))
+                .toList();
     }
 
     private History.Change show(PastChange change, List<PastChange.Value> values) {

@@ -1,16 +1,16 @@
 package io.tidetable.client.internal.derived;
 
-import io.tidetable.client.Values;
-import java.util.stream.IntStream;
-import java.util.BitSet;
-import java.util.Arrays;
-import io.tidetable.wire.Projection;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Packed;
-import io.tidetable.wire.Condition;
-import io.tidetable.wire.Catalog;
-import io.tidetable.client.Schema;
 import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Values;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Projection;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Does for a row that has been read what its owner does for a query. */
 final class Rows {
@@ -32,16 +32,19 @@ final class Rows {
         return switch (field.type()) {
             case INTEGER -> test.accepts(Long.compare(row.getLong(field.name()), Packed.unzigzag(value.varint())));
             case BOOLEAN -> test.accepts(Boolean.compare(row.getBoolean(field.name()), value.varint() != 0));
-            case CHOICE -> test.accepts(Long.compare(field.choices().indexOf(row.getString(field.name())), value.varint()));
+            case CHOICE ->
+                test.accepts(Long.compare(field.choices().indexOf(row.getString(field.name())), value.varint()));
             case DOUBLE -> passes(row.getDouble(field.name()), test, (Double) Values.read(field, wanted, value));
             case STRING, BYTES ->
-                test.accepts(Arrays.compareUnsigned(row.getBytes(field.name()), (byte[]) Values.readExact(field, wanted, value)));
+                test.accepts(Arrays.compareUnsigned(
+                        row.getBytes(field.name()), (byte[]) Values.readExact(field, wanted, value)));
             case FLOATS -> passes(row.getFloats(field.name()), (float[]) Values.read(field, wanted, value));
         };
     }
 
     private static boolean passes(double field, Condition.Comparison test, double value) {
-        if (Double.isNaN(field) || Double.isNaN(value)) return Double.isNaN(field) && Double.isNaN(value) && test.accepts(0);
+        if (Double.isNaN(field) || Double.isNaN(value))
+            return Double.isNaN(field) && Double.isNaN(value) && test.accepts(0);
         return test.accepts(field == value ? 0 : Double.compare(field, value));
     }
 

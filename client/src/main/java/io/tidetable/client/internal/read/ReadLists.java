@@ -1,9 +1,9 @@
 package io.tidetable.client.internal.read;
 
-import io.tidetable.client.internal.derived.KnownFacts;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.Schema;
+import io.tidetable.client.internal.derived.KnownFacts;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.Topology;
 import io.tidetable.client.internal.watch.EpochTicks;

@@ -1,18 +1,18 @@
 package io.tidetable.client.internal.scan;
 
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.util.List;
-import io.tidetable.client.internal.derived.IndexLookup;
-import io.tidetable.client.internal.derived.DerivedReads;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.internal.derived.DerivedReads;
+import io.tidetable.client.internal.derived.IndexLookup;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.wire.Reply;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Checks a query and chooses its epoch. {@link TopQuery} answers one with an order, {@link IndexLookup} one that an index can, and {@link Lister} any other. */
 public final class QueryRunner {
@@ -22,7 +22,8 @@ public final class QueryRunner {
      * @param keep a further filter of an unordered query's rows, which runs in the client
      * @param leastEpoch what the caller's session needs
      */
-    public static Listing answer(QueryCalls calls, DerivedReads derived, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
+    public static Listing answer(
+            QueryCalls calls, DerivedReads derived, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
         if (query.limit() < 1 || query.limit() > Listing.MOST_ROWS)
             throw RefusedException.invalid("a page has 1 to " + Listing.MOST_ROWS + " rows, not " + query.limit());
         if (query.order().isPresent() && query.cursor() != Listing.NO_CURSOR)
@@ -54,7 +55,8 @@ public final class QueryRunner {
         Optional<IndexLookup> lookup = lookUp(calls, derived, query);
         if (lookup.isPresent()) {
             try {
-                return lookup.get().answer(keep, query.byIndex() && !query.synced() ? leastEpoch : acknowledged.getAsLong());
+                return lookup.get()
+                        .answer(keep, query.byIndex() && !query.synced() ? leastEpoch : acknowledged.getAsLong());
             } catch (IndexLookup.Unanswered e) {
                 if (query.byIndex()) throw e.refusal();
             }
@@ -75,7 +77,14 @@ public final class QueryRunner {
         return Optional.of(find.get()
                 .orElseThrow(() -> RefusedException.invalid(
                         "by takes FIELD:VALUE, with a value that is neither empty nor 0, and goes with no order or cursor. The indexed fields of '%s' are %s"
-                                .formatted(query.table(), calls.topology().map().catalog().derivations().indexed().getOrDefault(query.table(), List.of())))));
+                                .formatted(
+                                        query.table(),
+                                        calls.topology()
+                                                .map()
+                                                .catalog()
+                                                .derivations()
+                                                .indexed()
+                                                .getOrDefault(query.table(), List.of())))));
     }
 
     /** An epoch that shows all that has been acknowledged for the table. The newest will do, unless updates of the table wait. */

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal.update;
 
-import io.tidetable.client.internal.derived.DerivedReads;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
@@ -15,6 +14,7 @@ import io.tidetable.client.Saved;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Selection;
 import io.tidetable.client.Update;
+import io.tidetable.client.internal.derived.DerivedReads;
 import io.tidetable.client.internal.net.Deadline;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
@@ -172,7 +172,7 @@ final class CallsInJob {
         boolean needsLease = options.pooled() || options.updates() == ReadOptions.Updates.OWN;
         Listing page = QueryRunner.answer(
                 new QueryCalls(dispatcher, () -> deadline, needsLease),
- derived(deadline),
+                derived(deadline),
                 asked,
                 keep,
                 state.leastEpoch(query.table()::equals));

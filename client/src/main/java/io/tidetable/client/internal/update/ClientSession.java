@@ -1,9 +1,7 @@
 package io.tidetable.client.internal.update;
 
-import java.util.function.BiFunction;
-import io.tidetable.client.internal.derived.HistoryRead;
-import io.tidetable.client.History;
 import io.tidetable.client.Futures;
+import io.tidetable.client.History;
 import io.tidetable.client.JobId;
 import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
@@ -21,6 +19,7 @@ import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.client.Watch;
+import io.tidetable.client.internal.derived.HistoryRead;
 import io.tidetable.client.internal.net.Deadline;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
@@ -41,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +219,8 @@ public final class ClientSession implements Session {
 
     @Override
     public History history(RowKey key) {
-        return blocking(key.table(), (there, deadline) -> HistoryRead.of(there.derived(deadline), key, 0)).history();
+        return blocking(key.table(), (there, deadline) -> HistoryRead.of(there.derived(deadline), key, 0))
+                .history();
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.tidetable.engine.plan.step;
 
-import java.util.Optional;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.WatchDates;
 import io.tidetable.wire.catalog.UnnamedChanges;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**

@@ -1,12 +1,12 @@
 package io.tidetable.engine.store.row;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import io.tidetable.wire.TopRows;
-import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Packed;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.TopRows;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bounds of one order for each value of a field. A value goes by a hash, and two with the same hash only share their bounds. One thread

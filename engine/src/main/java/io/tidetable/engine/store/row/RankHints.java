@@ -34,8 +34,8 @@ public final class RankHints {
         private volatile boolean spent;
 
         private OfOrder(Scores scores, int group, int keeps) {
-this.group = group;
-groups = group == NO_GROUP ? null : new Groups(scores.layout, group, keeps);
+            this.group = group;
+            groups = group == NO_GROUP ? null : new Groups(scores.layout, group, keeps);
             this.scores = scores;
             field = scores.order.field();
             descending = scores.order.descending();
@@ -45,9 +45,9 @@ groups = group == NO_GROUP ? null : new Groups(scores.layout, group, keeps);
         @SuppressWarnings("ReferenceEquality")
         public void note(int hash, long row) {
             if (groups != null) {
-groups.note(hash, row, scores.of(row));
-return;
-}
+                groups.note(hash, row, scores.of(row));
+                return;
+            }
             ScoreBounds before = bounds;
             ScoreBounds after = before.with(hash, scores.of(row));
             if (after != before) bounds = after;
@@ -101,7 +101,8 @@ return;
     /** Any thread. */
     public @Nullable OfOrder find(TopRows.Order order, int group) {
         for (OfOrder hints : orders)
-            if (hints.field == order.field() && hints.descending == order.descending() && hints.group == group) return hints;
+            if (hints.field == order.field() && hints.descending == order.descending() && hints.group == group)
+                return hints;
         return null;
     }
 

@@ -45,7 +45,8 @@ public final class Scores {
     long identity(long row) {
         if (!layout.isInTail(order.field())) return of(row) ^ flip;
         int form = Version.form(row);
-        int length = order.field() < Version.fieldCount(form) ? Memory.getInt(row + Version.fieldsOffset(form) + offset) : 0;
+        int length =
+                order.field() < Version.fieldCount(form) ? Memory.getInt(row + Version.fieldsOffset(form) + offset) : 0;
         return length == 0 ? 0 : KeyHash.of(tail(row, form), length);
     }
 

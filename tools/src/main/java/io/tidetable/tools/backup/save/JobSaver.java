@@ -1,7 +1,5 @@
 package io.tidetable.tools.backup.save;
 
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.ClientOptions;
@@ -29,6 +27,7 @@ import io.tidetable.wire.backup.TaskState;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -110,8 +110,9 @@ public final class JobSaver {
     private static boolean isFilled(Snapshot snapshot, long deadlineNanos) throws IOException {
         Map<String, Integer> unfinished = snapshot.unfinishedFills();
         if (unfinished.isEmpty() || System.nanoTime() - deadlineNanos < 0) return unfinished.isEmpty();
-        throw new IOException("the job is still taking existing rows into a new index or derived table, and has reached these percentages: "
-                + unfinished + ". Run this again when it has finished");
+        throw new IOException(
+                "the job is still taking existing rows into a new index or derived table, and has reached these percentages: "
+                        + unfinished + ". Run this again when it has finished");
     }
 
     private Saved save(Snapshot snapshot, int versionBefore, Optional<BackupParts> last) throws IOException {
