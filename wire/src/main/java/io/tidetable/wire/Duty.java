@@ -49,8 +49,10 @@ public record Duty(Kind kind, String name) {
                 false,
                 "window '%s' would miss all later events, and its fields would keep their values and no longer fall"),
         /** Named {@code TABLE.FIELD}. No catalog lists it. */
+        @Since(Format.V8)
         HISTORY(false, "the history of field '%s' would miss all later changes"),
         /** What the tables behind a flow that starts with the existing rows hold already. It is named {@code TABLE.FLOW}. No catalog lists it. */
+        @Since(Format.V8)
         EXISTING(
                 false,
                 "flow '%s' would give all existing rows to a table that is not new, which counts them twice unless you have emptied it");
