@@ -170,6 +170,10 @@ class HistoryAndIndexJobsTest {
                         .hasMessageContaining("admin right");
             }
 
+            Path entries = Files.writeString(folder.resolve("entries.jsonl"), "{\"key\": \"x\", \"row\": {}}");
+            assertThat(members.run("import", "members:index:email", entries).error())
+                    .contains("only a restore");
+
             session.sync();
             assertThat(session.history(RowKey.of("members", "cy")).changes())
                     .extracting(History.Change::cause)
