@@ -34,3 +34,11 @@ The whole run is in PID, mount and network namespaces of its own, so nothing out
 | B | 78878974 | passed |
 | C | 78878974 | passed. The backlog of 77 s drained within seconds. Nothing was changed for the earlier failure, so its slow drain stays [a lead](open-leads.md). |
 | D | 78878974 | passed, in 11 minutes and 55 GB of disk. The longest time without a commit was 31 s. |
+
+**Runs of 0.9.0,** each once, on the cores that it asks for. Builds and tests filled the other cores, and shared the disk.
+
+| timetable | commit | longest time without a commit | result |
+| --- | --- | --- | --- |
+| A | 47704543 | 45 s | passed |
+| B | 47704543 | 72 s | passed |
+| C | 47704543 | 78 s | passed |
