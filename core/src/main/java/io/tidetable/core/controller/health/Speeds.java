@@ -20,7 +20,7 @@ public final class Speeds {
     private static final int SLOW_CHECK_PERIODS = 3;
 
     /** A speed rises from 0 to 1 in so many. */
-    private static final int RECOVERY_CHECK_PERIODS = 200;
+    private static final int RECOVERY_CHECK_PERIODS = 120;
 
     /** A slower node is for {@code Fencing}. */
     private static final double LEAST = 0.25;
