@@ -25,6 +25,5 @@ The simulator has no second release, so `Format.NEXT` stands for one. That shows
 
 ## What is not guarded
 
-- Stream states are opaque bytes, which `StoredCodec` writes in the oldest format that holds them. A future field with a value would be written before finalizing. Its author must ask for the active format.
-- Shuffle blocks, checkpoints and rows name no format. A change to one needs a new kind of section, or a flag in the catalog. There are no golden bytes of V8 yet.
+- Shuffle blocks, checkpoints and rows name no format. A change to one needs a new kind of section, or a flag in the catalog. [Golden files](golden-formats.md) notice such a change.
 - Finalizing does not ask whether a standby's digest has differed.

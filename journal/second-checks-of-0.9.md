@@ -27,11 +27,9 @@ The testers' scripts pass on the fixes. No tester has tried the fixes further.
 
 ## Tests that had been eased
 
-A review of every changed test found that `FencingTest` had lost an assertion and a limit, and that `SlowSyncsTest` had gone without a successor. Both are restored. These remain:
+A review of every changed test found that `FencingTest` had lost an assertion and a limit, and that `SlowSyncsTest` had gone without a successor. Both are restored, and so are [the promise at SIGTERM and its check](planned-restarts.md#who-says-that-the-disk-returns). These remain:
 
-- `R14Kept` does not look at a partition during a planned restart.
 - `ScaleTest` limits the packets of an epoch, and epochs now come twice as often.
-- A node that has stopped on SIGTERM still holds a needed copy. If it never returns it is a lost machine, which it was not before.
 - A disk whose syncs take a steady 21 to 28 ms is no longer fenced.
 
 ## Seen, and not followed up

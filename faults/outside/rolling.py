@@ -71,8 +71,11 @@ class RollingUpgrade:
     def _roll(self, nodes: list[local.Node], build: Commands) -> None:
         for node in nodes:
             self._note("planned restart", [node])
+            logged = node.log.stat().st_size
             node.process.send_signal(signal.SIGUSR1)
             self._expect(f"{node.name} stops by itself", node.process.wait(STOP_LIMIT) == 0)
+            handovers = [line for line in node.log.read_bytes()[logged:].splitlines() if b"handing partitions over" in line]
+            self._expect("it and its job keep their copies", bool(handovers) and all(b"for a restart" in line for line in handovers))
             self._start([node], build)
 
     def _crash(self, victims: list[local.Node], build: Commands | None = None) -> None:
