@@ -16,7 +16,7 @@ final class UpkeepRole implements Role {
     UpkeepRole(Context context, ReplicaRole rows, UpdateRole log) {
         replicator = rows.replicator;
         catchUp = new CatchUp(context, replicator, rows.replicas::isLevel);
-        scrub = new Scrub(context, rows.audit, log.copies::snapshot);
+        scrub = new Scrub(context, rows.audit, log.copies::snapshot, rows.replicas::loadsAreAwaited);
         purge = new DiskPurge(context, replicator, log.copies::purge);
     }
 

@@ -43,6 +43,7 @@ public final class Run {
             try {
                 for (Server server : trial.world.servers) {
                     server.handicaps.spillsAll = spills(seed, server);
+                    server.handicaps.verifyNanos = Math.floorMod(seed / 2 + server.index, 4) * SECOND;
                     server.handicaps.taskOrder =
                             TaskOrder.values()[Math.floorMod(seed + server.index, TaskOrder.values().length)];
                 }

@@ -88,6 +88,18 @@ class ChunkStoreTest {
     @Property(tries = 500)
     void matchesAMapThroughCrashesAtAnyPoint(@ForAll long seed) throws IOException {
         var rig = new Rig(seed);
+        matchAMap(rig);
+    }
+
+    @Property(tries = 500)
+    void soDoesAStoreWhoseFilesListTheirChunks(@ForAll long seed) throws IOException {
+        var rig = new Rig(seed);
+        rig.sizes = rig.sizes.listingFrom(1);
+        rig.reopenAfter(_ -> {});
+        matchAMap(rig);
+    }
+
+    private static void matchAMap(Rig rig) throws IOException {
         var twin = new Twin();
         for (int life = 0; life < 6; life++) {
             rig.disk.failAfter(rig.random.nextInt(1 << rig.random.nextInt(12)));
@@ -100,7 +112,12 @@ class ChunkStoreTest {
             assertThat(rig.failures).allMatch(IOException.class::isInstance).hasSizeLessThan(2);
             rig.crash();
             Sizes old = rig.sizes;
-            rig.sizes = new Sizes(old.journalBytes(), old.fileBytes(), old.stepBytes(), 1 << rig.random.nextInt(16));
+            rig.sizes = new Sizes(
+                    old.journalBytes(),
+                    old.fileBytes(),
+                    old.stepBytes(),
+                    1 << rig.random.nextInt(16),
+                    old.listedFileBytes());
             rig.open();
 
             List<ChunkId> held = rig.held(PARTITIONS);

@@ -26,6 +26,7 @@ public final class MemoryDisk implements Disk {
     private long capacityBytes = Long.MAX_VALUE;
     private long changesUntilFailure = -1;
     private long writtenBytes;
+    private long readBytes;
     private boolean broken;
 
     MemoryDisk(RandomGenerator random, int blockBytes) {
@@ -57,6 +58,10 @@ public final class MemoryDisk implements Disk {
         changesUntilFailure = -1;
         broken = false;
         capacityBytes = Long.MAX_VALUE;
+    }
+
+    public long readBytes() {
+        return readBytes;
     }
 
     public long writtenBytes() {
@@ -177,6 +182,7 @@ public final class MemoryDisk implements Disk {
         @Override
         public void read(ByteBuffer into, long offset) {
             checkUse(into, offset);
+            readBytes += into.remaining();
             file.read(into, (int) offset);
         }
 

@@ -51,6 +51,7 @@ public final class CatchUp {
 
     /** Call several times a second. */
     public void beat() {
+        if (!replicator.isVerified()) return;
         // A fenced node gets no place back. Walking its histories again and again would only keep it from showing that
         // it is well.
         if (state.nodes().fenced().contains(context.self().name())) {

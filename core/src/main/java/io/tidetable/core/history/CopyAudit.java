@@ -68,7 +68,8 @@ public final class CopyAudit {
 
     /** For the start of a term. A copy that has counted all along needs no look, which a recovery has no time for. */
     public boolean countsAsInSync(int partition) {
-        if ((counted(partition) && !lacking.containsKey(partition)) || replicator.holdsWhole(partition)) return true;
+        if (counted(partition) && !lacking.containsKey(partition)) return true;
+        if (replicator.holdsWhole(partition)) return replicator.isVerified();
         if (countedBefore[partition] > 0
                 && countedBefore[partition]
                         >= state.placement(partition).active().term()) {
@@ -91,6 +92,7 @@ public final class CopyAudit {
     }
 
     void beat() {
+        replicator.answerIfVerified();
         lacking.entrySet().removeIf(found -> {
             boolean superseded = state.placement(found.getKey()).active().term() > found.getValue();
             if (superseded) suspects.set(found.getKey());

@@ -1,7 +1,6 @@
 package io.tidetable.core.history;
 
 import io.tidetable.core.member.Context;
-import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkBatch;
@@ -11,13 +10,16 @@ import io.tidetable.core.spi.storage.HistoryChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Repairs a partition from its owner's disk: each follower that is not in sync gets the chunks that it lacks. A base would go to all three
+ * Repairs a partition from its owner's disk: each follower that is not in sync gets the chunks that it lacks. After a restart of all,
+ * none may lack any, and this only records that all have verified their files. A base would go to all three
  * disks. Later chunks reach those followers anyway, since they are in the replica set. No checkpoint of the partition may be recorded
  * meanwhile, or the chunks would be dropped. See journal/repair-by-copying.md.
  */
@@ -34,7 +36,7 @@ public final class HistoryCopy {
         COPYING,
         /** Every member of the replica set has synced the whole history. */
         COPIED,
-        /** The owner's disk has lost a chunk, so only a base can repair the partition. */
+        /** The owner's disk has lost a chunk, or a base would send less. So a base must repair the partition. */
         FAILED
     }
 
@@ -43,7 +45,9 @@ public final class HistoryCopy {
     private final int partition;
     private final long term;
     private final List<ChunkStore.Held> chain;
-    private final Deque<Peer> followers;
+    private final long mostBytes;
+    private final List<Peer> followers;
+    private final Map<Peer, Deque<ChunkStore.Held>> lacked = new LinkedHashMap<>();
     private Progress progress = Progress.COPYING;
     private Pace pace = (_, send) -> send.run();
     private Runnable ended = () -> {};
@@ -53,41 +57,38 @@ public final class HistoryCopy {
             HistoryReplicator replicator,
             int partition,
             List<ChunkStore.Held> chain,
-            List<Peer> followers) {
+            List<Peer> followers,
+            long rowBytes) {
         this.context = context;
         this.replicator = replicator;
         this.partition = partition;
         this.chain = chain;
-        this.followers = new ArrayDeque<>(followers);
+        this.followers = followers;
+        mostBytes = 2 * rowBytes;
         term = context.state().placement(partition).assigned().term();
     }
 
-    /** Empty if this disk cannot rebuild the partition, or if a base of rows of that size would send the two followers less. */
+    /** Empty if this disk cannot rebuild the partition. Call only once its files are verified. */
     public static Optional<HistoryCopy> plan(
             Context context, HistoryReplicator replicator, int partition, long rowBytes) {
-        ClusterState state = context.state();
-        Placement placement = state.placement(partition);
+        Placement placement = context.state().placement(partition);
         List<Peer> lacking = placement.assigned().peers().stream()
-                .filter(peer -> !placement.inSync().contains(peer.name()))
+                .filter(peer ->
+                        !peer.equals(context.self()) && !placement.inSync().contains(peer.name()))
                 .toList();
-        if (lacking.contains(context.self())) return Optional.empty();
-        long chunkCost = context.tuning().chunkBytes() / CHUNK_COST_DIVISOR;
         return replicator
                 .ownChain(partition)
                 .map(copies -> copies.stream().map(History.Copy::held).toList())
-                .filter(chain -> lacking.size()
-                                * chain.stream()
-                                        .mapToLong(held -> held.bytes() + chunkCost)
-                                        .sum()
-                        <= 2 * rowBytes)
-                .map(chain -> new HistoryCopy(context, replicator, partition, chain, lacking));
+                .map(chain -> new HistoryCopy(context, replicator, partition, chain, lacking, rowBytes));
     }
 
     /** @param ended runs once the progress has changed, and never if the term ends first */
     public void start(Pace pace, Runnable ended) {
         this.pace = pace;
         this.ended = ended;
-        nextFollower();
+        if (followers.isEmpty()) context.host().execute(this::nextFollower);
+        for (Peer follower : followers)
+            replicator.listVerified(follower, partition, inventory -> listed(follower, inventory));
     }
 
     public Progress progress() {
@@ -103,18 +104,26 @@ public final class HistoryCopy {
         return context.state().placement(partition).assigned().term() == term;
     }
 
+    private void listed(Peer follower, List<ChunkStore.Held> inventory) {
+        Set<ChunkId> held = inventory.stream().map(ChunkStore.Held::id).collect(Collectors.toSet());
+        Deque<ChunkStore.Held> lacking = new ArrayDeque<>(chain);
+        lacking.removeIf(chunk -> held.contains(chunk.id()));
+        lacked.put(follower, lacking);
+        if (lacked.size() < followers.size()) return;
+        long chunkCost = context.tuning().chunkBytes() / CHUNK_COST_DIVISOR;
+        long bytes = lacked.values().stream()
+                .flatMap(Deque::stream)
+                .mapToLong(chunk -> chunk.bytes() + chunkCost)
+                .sum();
+        if (bytes > mostBytes) end(Progress.FAILED);
+        else nextFollower();
+    }
+
     private void nextFollower() {
-        if (followers.isEmpty()) {
-            end(Progress.COPIED);
-            return;
-        }
-        Peer follower = followers.removeFirst();
-        replicator.list(follower, partition, inventory -> {
-            Set<ChunkId> held = inventory.stream().map(ChunkStore.Held::id).collect(Collectors.toSet());
-            Deque<ChunkStore.Held> lacking = new ArrayDeque<>(chain);
-            lacking.removeIf(chunk -> held.contains(chunk.id()));
-            copy(follower, lacking);
-        });
+        lacked.entrySet().stream()
+                .filter(follower -> !follower.getValue().isEmpty())
+                .findFirst()
+                .ifPresentOrElse(follower -> copy(follower.getKey(), follower.getValue()), () -> end(Progress.COPIED));
     }
 
     /** One message's worth at a time. */

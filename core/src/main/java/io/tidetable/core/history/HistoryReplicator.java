@@ -13,8 +13,10 @@ import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.core.spi.storage.HistoryChunk;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +42,7 @@ public final class HistoryReplicator {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Checkpoints[] cleanedFor;
     private final @Nullable Placement[] cleanedIn;
+    private final Deque<Runnable> awaitingVerified = new ArrayDeque<>();
     private final BitSet emptied = new BitSet();
     private Consumer<List<ChunkBatch>> lineageArrived = _ -> {};
     private long nextTicket;
@@ -112,12 +115,35 @@ public final class HistoryReplicator {
 
     /** What a member holds of a partition; nothing if it is lost first. */
     public void list(Peer peer, int partition, Consumer<List<ChunkStore.Held>> then) {
+        askForList(peer, ticket -> new ToReplicator.ListChunks(ticket, partition), then);
+    }
+
+    /** The same, once that member has verified its files. */
+    void listVerified(Peer peer, int partition, Consumer<List<ChunkStore.Held>> then) {
+        askForList(peer, ticket -> new ToReplicator.ListVerified(ticket, partition), then);
+    }
+
+    private void askForList(Peer peer, LongFunction<ToReplicator> request, Consumer<List<ChunkStore.Held>> then) {
         call(
                 peer,
                 TrafficClass.BULK,
-                ticket -> new ToReplicator.ListChunks(ticket, partition),
+                request,
                 response -> then.accept(
                         response.map(r -> ((ToReplicator.Inventory) r).held()).orElse(List.of())));
+    }
+
+    /** R13: until then this disk counts as no copy. Loads may use it, since each read is checked. */
+    public boolean isVerified() {
+        return context.ports().scrubber().hasVerifiedAll();
+    }
+
+    void answerIfVerified() {
+        while (isVerified() && !awaitingVerified.isEmpty())
+            awaitingVerified.remove().run();
+    }
+
+    private void sendInventory(Peer to, long ticket, int partition) {
+        context.send(to, TrafficClass.BULK, new ToReplicator.Inventory(ticket, store.inventory(partition)));
     }
 
     /** Those of the chunks that a member can give. */
@@ -157,8 +183,11 @@ public final class HistoryReplicator {
                 if (isLineage(batches)) lineageArrived.accept(batches);
             }
             case ToReplicator.Copy(long ticket, ChunkBatch batch) -> keep(from, ticket, List.of(batch));
-            case ToReplicator.ListChunks(long ticket, int partition) ->
-                context.send(from, TrafficClass.BULK, new ToReplicator.Inventory(ticket, store.inventory(partition)));
+            case ToReplicator.ListChunks(long ticket, int partition) -> sendInventory(from, ticket, partition);
+            case ToReplicator.ListVerified(long ticket, int partition) -> {
+                awaitingVerified.add(() -> sendInventory(from, ticket, partition));
+                answerIfVerified();
+            }
             case ToReplicator.Fetch(long ticket, List<ChunkId> ids) ->
                 store.read(
                         ids, chunks -> context.send(from, TrafficClass.BULK, new ToReplicator.Fetched(ticket, chunks)));

@@ -7,9 +7,13 @@ import io.tidetable.core.spi.storage.Scrubber;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** Has all stored files verified over and over, at a pace that other work does not feel, and sees to what is found. */
+/**
+ * Has all stored files verified over and over, at a pace that other work does not feel, and sees to what is found. The files that
+ * the start has left unread go at the disk's own pace, except while epochs wait for this node's loads.
+ */
 public final class Scrub {
     /** The part of the bulk rate at which files are read. */
     private static final int RATE_DIVISOR = 16;
@@ -24,11 +28,16 @@ public final class Scrub {
     private final DamageLog damage;
     private final CopyAudit copies;
     private final Runnable rewriteJournal;
+    private final BooleanSupplier loading;
     private long noticed;
     private long noticedNanos;
 
-    /** @param rewriteJournal writes what the journal should hold anew, from memory */
-    public Scrub(Context context, CopyAudit copies, Runnable rewriteJournal) {
+    /**
+     * @param rewriteJournal writes what the journal should hold anew, from memory
+     * @param loading whether loads that somebody waits for are under way
+     */
+    public Scrub(Context context, CopyAudit copies, Runnable rewriteJournal, BooleanSupplier loading) {
+        this.loading = loading;
         this.context = context;
         this.copies = copies;
         this.rewriteJournal = rewriteJournal;
@@ -44,8 +53,10 @@ public final class Scrub {
             if (step.journalDamaged()
                     && !context.state().nodes().spares(context.self().name())) rewriteJournal.run();
             if (step.endsPass()) copies.lookAgain();
-            double seconds =
-                    (double) step.bytes() * RATE_DIVISOR / context.tuning().bulkBytesPerSecond();
+            boolean hurries = !files.hasVerifiedAll() && !loading.getAsBoolean();
+            double seconds = hurries
+                    ? 0
+                    : (double) step.bytes() * RATE_DIVISOR / context.tuning().bulkBytesPerSecond();
             context.host().after((long) (seconds * 1e9) + (step.endsPass() ? BETWEEN_PASSES.toNanos() : 0), this::step);
         });
     }
@@ -76,6 +87,8 @@ public final class Scrub {
     /** For the status. They do not make it unhealthy, since a copy that is still lacking is a problem of its own. */
     public List<String> notices() {
         List<String> notices = new ArrayList<>();
+        if (!files.hasVerifiedAll())
+            notices.add("it is verifying its files after a start, and its copies count once that is done");
         boolean recent = noticed > 0 && context.now() - noticedNanos < NOTICE_LASTS.toNanos();
         if (recent && damage.count() > 0)
             notices.add("damage was found on its disk (%d so far); the latest: %s"

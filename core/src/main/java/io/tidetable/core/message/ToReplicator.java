@@ -26,6 +26,10 @@ public sealed interface ToReplicator extends Message {
     @Tag(0xdda3)
     record ListChunks(long ticket, int partition) implements ToReplicator {}
 
+    /** As {@link ListChunks}, but answered only once the node has verified its files. */
+    @Tag(0xdda4)
+    record ListVerified(long ticket, int partition) implements ToReplicator {}
+
     @Tag(0x393c)
     record Inventory(long ticket, List<ChunkStore.Held> held) implements Response {}
 

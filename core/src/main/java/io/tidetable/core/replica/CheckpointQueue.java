@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * The order in which this node's partitions are due for a checkpoint, as one pass over them found it:
  *
  * <ol>
- *   <li>those that need a repair, or whose transfer target needs an accepted replay's rows
+ *   <li>those that need a repair, once this node has verified its files, or whose transfer target needs an accepted replay's rows
  *   <li>those that a purge waits for
  *   <li>those that have shrunk
  *   <li>while the node's replay debt is over a limit, those that owe the most
@@ -69,12 +69,13 @@ final class CheckpointQueue {
         long mostAgeNanos = tuning.checkpointAge().toNanos();
 
         boolean settled = state.layout().settled();
+        boolean verified = context.ports().scrubber().hasVerifiedAll();
         for (Replica replica : serving) {
             int partition = replica.partition();
             var candidate = new Candidate(replica);
             // An accepted replay's head is above every committed epoch, and has its base already.
             if (replica.head == 0 || replica.head > committed || writing.test(replica)) continue;
-            if (state.needsRepair(partition) && state.settled(partition)) urgent.addLast(candidate);
+            if (verified && state.needsRepair(partition) && state.settled(partition)) urgent.addLast(candidate);
             // Whoever loads a partial epoch's checkpoint has no rows for the one epoch that can be read.
             if (!settled || replica.head > wholeEpoch) continue;
             Placement placement = state.placement(partition);

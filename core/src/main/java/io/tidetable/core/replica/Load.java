@@ -85,7 +85,9 @@ final class Load {
         this.replicator = replicator;
         this.width = width;
         sections = new Sections(context.ports().spillFiles(), context.tuning().shuffleBytes());
-        tasks = new LoadTasks(replica, replay, expired, width, sections, room::isLeft);
+        boolean owned = replica.duty(context) == Duty.OWNER;
+        Supplier<MemoryGuard> guards = () -> new MemoryGuard(context, owned).withoutFirstLook();
+        tasks = new LoadTasks(replica, replay, expired, width, sections, room::isLeft, guards);
         this.replica = replica;
         head = context.state().head(replica.partition());
         recorded = context.state().checkpoints(replica.partition());

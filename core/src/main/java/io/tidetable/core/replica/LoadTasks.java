@@ -1,6 +1,7 @@
 package io.tidetable.core.replica;
 
 import io.tidetable.core.lineage.Sections;
+import io.tidetable.core.spi.spill.Block;
 import io.tidetable.core.spi.spill.Spill;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
@@ -20,7 +21,7 @@ final class LoadTasks {
 
     /**
      * @param differing the first epoch whose digests differ
-     * @param broken whether spilled lineage could not be read, so that the rows are half made
+     * @param broken whether spilled lineage could not be read, or a standby has filled the memory within an epoch, so that the rows are half made
      * @param paused whether the task has stopped for lack of memory. It goes on from there when it is run again.
      */
     record Outcome(Load.Cost cost, Optional<Replay.Folded> differing, boolean broken, boolean paused) {}
@@ -91,6 +92,7 @@ final class LoadTasks {
 
     private final Sections sections;
     private final BooleanSupplier hasRoom;
+    private final Supplier<MemoryGuard> guards;
 
     /** What is still to be freed. That must come before the rows have readers or older versions. */
     private Optional<Expired> expired;
@@ -102,7 +104,9 @@ final class LoadTasks {
             Optional<Expired> expired,
             int width,
             Sections sections,
-            BooleanSupplier hasRoom) {
+            BooleanSupplier hasRoom,
+            Supplier<MemoryGuard> guards) {
+        this.guards = guards;
         this.hasRoom = hasRoom;
         this.sections = sections;
         this.replica = replica;
@@ -132,13 +136,21 @@ final class LoadTasks {
             // The idempotency table has one writer, and takes request ids in their order.
             var share = new Share(some, i == 0 ? taken : List.of());
             tasks.add(() -> {
-                Outcome outcome = Spill.tryReading(share::apply).orElse(null);
+                Outcome outcome = tryApplying(share).orElse(null);
                 if (outcome == null) return new Outcome(Load.Cost.NONE, Optional.empty(), true, false);
                 if (last && !outcome.paused && unfinished.decrementAndGet() == 0) freeExpired();
                 return outcome;
             });
         }
         return tasks;
+    }
+
+    private static Optional<Outcome> tryApplying(Share share) {
+        try {
+            return Spill.tryReading(share::apply);
+        } catch (MemoryGuard.FullException _) {
+            return Optional.empty();
+        }
     }
 
     private void freeExpired() {
@@ -149,8 +161,9 @@ final class LoadTasks {
     private Replay.Folded fold(HistoryChunk last) {
         boolean keepVersions = continues || last.id().to() > replay.wholeEpoch();
         if (keepVersions) freeExpired();
-        Replay.Folded folded = replay.fold(
-                replica, last, sections.all(), keepVersions ? Replay.OldVersions.KEPT : Replay.OldVersions.UNREAD);
+        List<Block> guarded = sections.all().stream().map(guards.get()::around).toList();
+        Replay.Folded folded =
+                replay.fold(replica, last, guarded, keepVersions ? Replay.OldVersions.KEPT : Replay.OldVersions.UNREAD);
         sections.clear();
         replica.idempotency.add(folded.requestIds());
         return folded;

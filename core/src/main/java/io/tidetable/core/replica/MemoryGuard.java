@@ -4,7 +4,7 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.spi.spill.Block;
 
 /**
- * Stops one task's folds of standbys once memory is full. One epoch may add any amount of rows, so that cannot wait for the next
+ * Stops one task's folds of standbys, or a standby's load, once memory is full. One epoch may add any amount of rows, so that cannot wait for the next
  * look of the {@link StandbyBudget}. It looks before the first section of lineage, and then after each chunk's worth.
  */
 final class MemoryGuard {
@@ -22,14 +22,24 @@ final class MemoryGuard {
         this.owned = owned;
     }
 
+    /** For one epoch of a load, which has just seen that there is room. */
+    MemoryGuard withoutFirstLook() {
+        bytesUntilLook = context.tuning().chunkBytes();
+        return this;
+    }
+
     /** Reading the result may throw {@link FullException}. */
-    Block around(byte[] section) {
-        Block plain = Block.of(section);
+    Block around(Block plain) {
         if (owned) return plain;
         return new Block() {
             @Override
             public int size() {
-                return section.length;
+                return plain.size();
+            }
+
+            @Override
+            public boolean isSpilled() {
+                return plain.isSpilled();
             }
 
             @Override

@@ -33,6 +33,7 @@ final class RepairCopies {
         int partition = replica.partition();
         // Lineage from before an accepted replay may give other rows, and a purge needs its base anyway.
         if (!state.needsRepair(partition)
+                || !replicator.isVerified()
                 || replica.diverged
                 || state.checkpoints(partition).newest() < state.acceptedEpoch()
                 || state.purgeAwaits(partition)

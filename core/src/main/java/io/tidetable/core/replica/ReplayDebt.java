@@ -9,6 +9,9 @@ final class ReplayDebt {
     private static final int LEAST_GROWTH_CHUNKS = 32;
     private static final int GROWTH_DIVISOR = 32;
 
+    /** Its multiples spread evenly between whole numbers, however few are taken. */
+    private static final double GOLDEN_RATIO = 0.6180339887;
+
     record Amount(long nanos, long bytes, long sinceNanos) {
         static final Amount NONE = new Amount(0, 0, 0);
     }
@@ -55,6 +58,13 @@ final class ReplayDebt {
     private long expectedDeltaBytes;
     private boolean hasWrittenDelta;
     private long mostRowBytes;
+
+    /** How early its first run of deltas ends, as a share of the usual. Otherwise all partitions would have their most deltas at once. */
+    private double headStart;
+
+    ReplayDebt(int partition) {
+        headStart = partition * GOLDEN_RATIO % 1;
+    }
 
     static Total total(List<Replica> replicas, long now) {
         long nanos = 0;
@@ -127,12 +137,13 @@ final class ReplayDebt {
     /** Deltas are worth it until they add up to a third of a base. Each disk keeps them beside it, and a load reads them all. */
     boolean wantsBase(UsualDelta usual) {
         long expectedBytes = hasWrittenDelta ? expectedDeltaBytes : (long) (usual.share * baseBytes);
-        return deltaBytes + expectedBytes >= baseBytes / 3;
+        return deltaBytes + expectedBytes >= (long) ((1 - headStart) * baseBytes / 3);
     }
 
     /** @param rowBytes what the rows took in memory and in the spill file, when the checkpoint began */
     void wrote(boolean base, long checkpointBytes, long rowBytes, UsualDelta usual) {
         if (base) {
+            if (baseBytes > 0) headStart = 0;
             mostRowBytes = rowBytes;
             baseBytes = checkpointBytes;
             deltaBytes = 0;

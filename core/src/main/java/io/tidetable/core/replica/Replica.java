@@ -27,7 +27,7 @@ public final class Replica {
     final Rows rows;
     final IdempotencyTable idempotency;
     final PeakRows peak;
-    final ReplayDebt debt = new ReplayDebt();
+    final ReplayDebt debt;
     final Arrivals arrivals = new Arrivals();
 
     /** The last committed epoch that changed it. */
@@ -98,6 +98,7 @@ public final class Replica {
         this.partition = partition;
         rows = context.ports().engine().create(partition);
         peak = new PeakRows(rows);
+        debt = new ReplayDebt(partition);
         idempotency = new IdempotencyTable(
                 context.state().intervalNanos(), context.ports().engine().keyMemory());
     }

@@ -222,6 +222,10 @@ public final class Replicas {
         return loads.loading();
     }
 
+    public boolean loadsAreAwaited() {
+        return loads.underWay();
+    }
+
     /** Whether standbys are being dropped. */
     boolean shortOfMemory() {
         return room.isShort();

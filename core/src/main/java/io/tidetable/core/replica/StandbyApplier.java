@@ -248,7 +248,7 @@ final class StandbyApplier {
     private static Taken fold(Step step, Replay replay, MemoryGuard guard) {
         List<Block> sections = new ArrayList<>();
         for (Arrivals.Part part : step.lineage)
-            for (byte[] section : Lineage.sectionsOf(part.chunk())) sections.add(guard.around(section));
+            for (byte[] section : Lineage.sectionsOf(part.chunk())) sections.add(guard.around(Block.of(section)));
         try {
             return new Taken(replay.fold(step.replica, step.lineage.getLast().chunk(), sections, step.versions), false);
         } catch (MemoryGuard.FullException _) {

@@ -2,6 +2,7 @@ package io.tidetable.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,8 +33,26 @@ class ReplayDebtTest {
         assertThat(deltas).isBetween(2, 6);
     }
 
+    @Test
+    void partitionsThatBeganTogetherTakeTurnsWithTheirBases() {
+        List<ReplayDebt> debts = IntStream.range(0, 100).mapToObj(this::based).toList();
+        for (int round = 0; round < 30; round++) {
+            int bases = 0;
+            for (ReplayDebt debt : debts) {
+                boolean base = debt.wantsBase(usual);
+                debt.wrote(base, base ? BASE_BYTES : 40, BASE_BYTES, usual);
+                if (base) bases++;
+            }
+            assertThat(bases).as("in round %d", round).isLessThan(20);
+        }
+    }
+
     private ReplayDebt based() {
-        var debt = new ReplayDebt();
+        return based(0);
+    }
+
+    private ReplayDebt based(int partition) {
+        var debt = new ReplayDebt(partition);
         debt.wrote(true, BASE_BYTES, BASE_BYTES, usual);
         return debt;
     }

@@ -130,6 +130,13 @@ public final class Drive {
         return damages;
     }
 
+    /** Flips a bit of the first chunk in each file whose name starts so. The power must be off. */
+    public void flipInEach(String nameStart) {
+        folder.forEach((name, file) -> {
+            if (name.startsWith(nameStart)) file.flipFirst();
+        });
+    }
+
     /** Whether bits have flipped behind a running node's back. */
     public boolean rotten() {
         return rotten;

@@ -64,7 +64,14 @@ final class Inode {
         if (durableSize == 0) return;
         int at = dice.between(0, durableSize - 1);
         for (int tries = 0; tries < 20 && durable[at] == 0; tries++) at = dice.between(0, durableSize - 1);
-        byte bit = (byte) (1 << dice.between(0, 7));
+        flip(at, (byte) (1 << dice.between(0, 7)));
+    }
+
+    void flipFirst() {
+        if (durableSize > 0) flip(0, (byte) 1);
+    }
+
+    private void flip(int at, byte bit) {
         durable[at] ^= bit;
         visible[at] ^= bit;
     }

@@ -61,7 +61,7 @@ public final class Incarnation {
                         storage.chunks(),
                         this::newSpillFile,
                         storage.clusterIdFile(),
-                        storage.scrubber(),
+                        new LateScrubber(storage.scrubber(), protocol, server.handicaps.verifyNanos),
                         server.damage,
                         engine,
                         server.sources,

@@ -109,6 +109,9 @@ public final class Server {
         /** The rows at which its process would pass its memory limit. */
         public long mostRowBytes = Long.MAX_VALUE;
 
+        /** How long it takes to verify the files that a start has left unread. */
+        public long verifyNanos;
+
         public boolean spillDiskIsFull;
 
         /** What the fingerprints of idempotency keys may take. */

@@ -59,6 +59,7 @@ public record Setup(
                 dice.chance(0.7));
         Sizes sizes = new Sizes(
                 (int) dice.spread(512, 1 << 14), (int) dice.spread(1 << 11, 1 << 15), 512 << dice.between(0, 3));
+        if (sizes.fileBytes() % 2 == 0) sizes = sizes.listingFrom(1);
         Delays delays = new Delays(
                 dice.spread(50 * MICRO, slowest),
                 dice.spread(50 * MICRO, slowest),

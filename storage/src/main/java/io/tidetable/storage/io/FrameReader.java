@@ -53,6 +53,12 @@ public final class FrameReader implements AutoCloseable {
         return take(numbers.array(), Long.BYTES) ? numbers.getLong(0) : 0;
     }
 
+    /** The last eight bytes of a file of that size. */
+    public long lastWord(long size) throws IOException {
+        readAheadTo = size;
+        return wordAt(size - Long.BYTES);
+    }
+
     /** Between the steps of a scan: the first multiple of eight from that one on whose word is not 0, or else the end. */
     public long skipZeros(long from) throws IOException {
         for (position = from; load() && window.remaining() >= Long.BYTES; position += Long.BYTES)

@@ -5,17 +5,18 @@ import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.storage.folder.Folder;
-import io.tidetable.storage.io.FrameWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends the chunks of one kind. The protocol thread keeps the index and plans one round at a time: a step of compaction,
- * then the waiting puts, under one sync. So on disk the later copy of a chunk is always the newer one.
+ * then the waiting puts. Of two copies of a chunk, the newer always lies later in its file, or in a file with a higher number.
  */
 public final class ChunkLog {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkLog.class);
@@ -46,6 +47,11 @@ public final class ChunkLog {
     private long putsTaken;
     private long putsWritten;
     private @Nullable Compaction compaction;
+
+    /** The last file that compaction has moved chunks to, and the latest epoch that any moved chunk reaches. */
+    private @Nullable Segment movedTo;
+
+    private long movedThrough = Long.MIN_VALUE;
     private boolean writing;
     private boolean planPosted;
     /** Compaction waits for this, so that a store opened on a full disk lives to serve reads and drops. */
@@ -59,7 +65,7 @@ public final class ChunkLog {
         this.segments = new Segments(folder, kind);
     }
 
-    /** Verifies every file, and indexes the intact chunks. */
+    /** Indexes the chunks that the files list, and the intact chunks of those that have no list. */
     public void open() throws IOException {
         Deque<CompletableFuture<SegmentScan>> scans = new ArrayDeque<>();
         for (Segment segment : segments.discover()) {
@@ -105,7 +111,9 @@ public final class ChunkLog {
     /** @param what the part of the file that is damaged */
     void condemn(Segment segment, String what) {
         segment.damaged = true;
-        folder.damage().found(damageKind(), what + " in " + segment.name + " can no longer be read");
+        if (segment.unverified)
+            folder.damage().foundAtOpening(damageKind(), what + " in " + segment.name + " cannot be read");
+        else folder.damage().found(damageKind(), what + " in " + segment.name + " can no longer be read");
         planSoon();
     }
 
@@ -177,26 +185,49 @@ public final class ChunkLog {
             bytes += puts.getLast().bytes();
             queuedBytes -= puts.getLast().bytes();
         }
-        if (!moves.isEmpty() || !puts.isEmpty()) new Round(moves, puts, segments.active()).start();
+        if (!moves.isEmpty() || !puts.isEmpty()) new Round(moves, puts).start();
         else if (compaction != null) planSoon();
     }
 
     private final class Round {
         private final List<Place> moves;
         private final List<Put> puts;
-        private final Segment target;
+        private final Map<Lane, Append> appends = new EnumMap<>(Lane.class);
         private final Map<Place, Place> moved = new HashMap<>();
 
-        /** For each batch of the puts: where each of its frames starts, and where the last one ends. */
-        private final Deque<long[]> offsets = new ArrayDeque<>();
+        /** Where the chunks of the puts have gone, in their order. */
+        private final Deque<Place> placed = new ArrayDeque<>();
 
-        private long end;
-
-        Round(List<Place> moves, List<Put> puts, Segment target) {
+        Round(List<Place> moves, List<Put> puts) {
             this.moves = moves;
             this.puts = puts;
-            this.target = target;
-            this.end = target.end;
+            if (!moves.isEmpty()) {
+                movedTo = appendTo(Lane.ofMoves(kind), moves.getFirst().segment());
+                for (Place place : moves)
+                    movedThrough = Math.max(movedThrough, place.id().to());
+            }
+            if (kind == ChunkId.Kind.CHECKPOINT) chooseLanes();
+            else appendTo(Lane.MAIN, null);
+        }
+
+        /** A chunk that may replace a moved one must go to a newer file than that. */
+        private void chooseLanes() {
+            Map<Lane, Boolean> mayReplace = new EnumMap<>(Lane.class);
+            for (Put put : puts) {
+                for (ChunkBatch batch : put.batches()) {
+                    for (int chunk = 0; chunk < batch.size(); chunk++) {
+                        ChunkId id = batch.id(chunk);
+                        mayReplace.merge(Lane.ofPut(id), id.to() <= movedThrough, Boolean::logicalOr);
+                    }
+                }
+            }
+            mayReplace.forEach((lane, replaces) -> appendTo(lane, replaces ? movedTo : null));
+        }
+
+        private Segment appendTo(Lane lane, @Nullable Segment oldest) {
+            Segment target = segments.active(lane, oldest);
+            appends.put(lane, new Append(folder, target, segments.fullBytes(target)));
+            return target;
         }
 
         void start() {
@@ -206,62 +237,56 @@ public final class ChunkLog {
         }
 
         private void pin(int change) {
-            target.pins += change;
+            for (Append append : appends.values()) append.target().pins += change;
             if (!moves.isEmpty()) moves.getFirst().segment().pins += change;
         }
 
         private void write() throws IOException {
-            if (!target.isOpen()) {
-                target.open(folder.disk());
-                // Before any frame: one with this marker must never lie in a file with a lower number.
-                folder.disk().syncFolder();
-            }
             Map<Place, HistoryChunk> survivors = new LinkedHashMap<>();
             for (Run run : Run.merge(moves, folder.sizes().stepBytes())) run.read(folder.buffers(), survivors);
-            try (var frames = new FrameWriter(folder.buffers(), target.file(), target.marker, end)) {
-                for (var survivor : survivors.entrySet()) {
-                    moved.put(survivor.getKey(), Place.write(survivor.getValue(), target, frames));
-                }
-                for (Put put : puts) {
-                    for (ChunkBatch batch : put.batches()) offsets.add(write(batch, frames));
-                }
-                end = frames.endGroup();
-                frames.sync();
+            try {
+                for (Append append : appends.values()) append.open();
+                for (var survivor : survivors.entrySet())
+                    moved.put(survivor.getKey(), append(Lane.ofMoves(kind)).write(survivor.getValue()));
+                for (Put put : puts) for (ChunkBatch batch : put.batches()) write(batch);
+                for (Append append : appends.values()) append.sync();
+            } finally {
+                appends.values().forEach(Append::close);
             }
             folder.tasks().post(this::publish);
         }
 
-        private long[] write(ChunkBatch batch, FrameWriter frames) throws IOException {
-            long[] starts = new long[batch.size() + 1];
-            for (int chunk = 0; chunk < batch.size(); chunk++)
-                starts[chunk] = Place.write(batch.chunk(chunk), target, frames).offset();
-            starts[batch.size()] = frames.offset();
-            return starts;
+        private void write(ChunkBatch batch) throws IOException {
+            for (int number = 0; number < batch.size(); number++) {
+                HistoryChunk chunk = batch.chunk(number);
+                placed.add(append(Lane.ofPut(chunk.id())).write(chunk));
+            }
         }
 
-        private void index(ChunkBatch batch, long[] starts) {
-            target.frames += batch.size();
+        private Append append(Lane lane) {
+            return Objects.requireNonNull(appends.get(lane));
+        }
+
+        private void index(ChunkBatch batch) {
             index.warm(batch);
             for (int chunk = 0; chunk < batch.size(); chunk++) {
-                int length = (int) (starts[chunk + 1] - starts[chunk]);
-                index.put(new Place(batch.id(chunk), target, starts[chunk], length, batch.bytes(chunk)));
+                Place place = placed.remove();
+                place.segment().dense = false;
+                index.put(place);
             }
         }
 
         private void publish() {
-            target.end = end;
-            target.frames += moved.size();
-            target.diskBytes = Math.max(target.diskBytes, end);
+            appends.values().forEach(Append::publish);
             for (Place old : moves) {
                 Place fresh = moved.get(old);
                 if (fresh == null) lose(old);
                 else if (index.holds(old)) index.put(fresh);
-                else target.dropped(old.id());
+                else fresh.segment().dropped(old.id());
             }
             // Each put appears only with its own callback, so an earlier callback's drop cannot take it.
             for (Put put : puts) {
-                for (ChunkBatch batch : put.batches()) index(batch, offsets.remove());
-                target.dense = false;
+                put.batches().forEach(this::index);
                 putsWritten++;
                 put.synced().run();
             }

@@ -18,22 +18,28 @@ import java.nio.ByteBuffer;
  * @param bytes of the chunk's sections
  */
 public record Place(ChunkId id, Segment segment, long offset, int length, int bytes) {
-    private static final int HEAD_BYTES = 33;
+    static final int HEAD_BYTES = 33;
 
     static Place of(Frame frame, ChunkId.Kind kind, Segment segment) {
-        var head = ByteBuffer.wrap(frame.head());
-        var id = new ChunkId(
-                head.getInt(), head.getLong(), kind, head.getLong(), head.getLong(), head.getInt(), head.get() != 0);
+        ChunkId id = takeHead(ByteBuffer.wrap(frame.head()), kind);
         return new Place(id, segment, frame.offset(), frame.length(), frame.payloadBytes());
     }
 
     static Place write(HistoryChunk chunk, Segment segment, FrameWriter writer) throws IOException {
-        ChunkId id = chunk.id();
-        var head = ByteBuffer.allocate(HEAD_BYTES).putInt(id.partition()).putLong(id.term());
-        head.putLong(id.from()).putLong(id.to()).putInt(id.part()).put((byte) (id.last() ? 1 : 0));
+        var head = ByteBuffer.allocate(HEAD_BYTES);
+        putHead(chunk.id(), head);
         long offset = writer.offset();
         writer.write(head.array(), chunk.sections());
-        return new Place(id, segment, offset, (int) (writer.offset() - offset), (int) chunk.bytes());
+        return new Place(chunk.id(), segment, offset, (int) (writer.offset() - offset), (int) chunk.bytes());
+    }
+
+    static ChunkId takeHead(ByteBuffer in, ChunkId.Kind kind) {
+        return new ChunkId(in.getInt(), in.getLong(), kind, in.getLong(), in.getLong(), in.getInt(), in.get() != 0);
+    }
+
+    static void putHead(ChunkId id, ByteBuffer out) {
+        out.putInt(id.partition()).putLong(id.term());
+        out.putLong(id.from()).putLong(id.to()).putInt(id.part()).put((byte) (id.last() ? 1 : 0));
     }
 
     long end() {

@@ -53,6 +53,16 @@ public final class Segment {
     /** Holds only what compaction wrote, all of it live. Compacting it again would gain nothing. */
     boolean dense;
 
+    /** What has been appended, for as long as more may be. */
+    @Nullable
+    Contents contents;
+
+    /** The size that it had when it was recycled. It is filled that far, or its end would be dead for good. */
+    long recycledBytes;
+
+    /** Its chunks are known only from its {@link Contents}, and have not been read since the store was opened. */
+    public boolean unverified;
+
     private Disk.@Nullable File file;
     private @Nullable Segment recycled;
 
@@ -65,10 +75,14 @@ public final class Segment {
         return kind.name().toLowerCase(Locale.ROOT) + "-";
     }
 
+    boolean isNewerThan(Segment other) {
+        return name.compareTo(other.name) > 0;
+    }
+
     /** Makes {@link #open} take over a dead segment's file. */
     void recycle(Segment dead) {
         recycled = dead;
-        diskBytes = dead.diskBytes;
+        diskBytes = recycledBytes = dead.diskBytes;
         leftoverEpoch = dead.earliestDropped();
     }
 

@@ -48,7 +48,10 @@ public final class SegmentCheck {
             long next = verify(from, to);
             folder.tasks().post(() -> {
                 verifiedTo = next;
-                if (next >= end) judge();
+                if (next >= end) {
+                    judge();
+                    segment.unverified = false;
+                }
                 segment.pins--;
                 log.planSoon();
                 then.accept(next - from);

@@ -8,9 +8,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,7 @@ public final class Segments {
      */
     private static final int SEALS_PER_DELETION = 16;
 
-    /** A store of checkpoints may hold this many full files of dead chunks, or a quarter of its live bytes if that is more. */
+    /** A store of checkpoints may hold this many full files of dead chunks, or an eighth of its live bytes if that is more. */
     private static final int DEAD_CHECKPOINT_FILES = 16;
 
     private final Folder folder;
@@ -35,8 +38,7 @@ public final class Segments {
     private final List<Segment> sealed = new ArrayList<>();
     private final Deque<Segment> spares = new ArrayDeque<>();
     private final AtomicInteger deleting = new AtomicInteger();
-    private @Nullable Segment active;
-    private long activeRecycledBytes;
+    private final Map<Lane, Segment> active = new EnumMap<>(Lane.class);
     private long lastNumber;
     private long sealedSinceDeletion;
     private long liveBytes;
@@ -66,38 +68,59 @@ public final class Segments {
         folder.aside().add(segment.name);
     }
 
-    /** The files that may hold live chunks, oldest first. */
+    /** The files that may hold live chunks. */
     public List<Segment> inUse() {
-        return Stream.concat(sealed.stream(), Stream.ofNullable(active)).toList();
+        return Stream.concat(sealed.stream(), active.values().stream()).toList();
     }
 
-    /** A new one is opened by its first writer. */
-    Segment active() {
-        if (active == null) {
-            String name = String.format(Locale.ROOT, "%s%012d", prefix, ++lastNumber);
-            active = new Segment(name, folder.clusterIdFile().marker(name));
-            active.dense = true;
-            active.droppedEpoch = Long.MAX_VALUE;
-            if (!spares.isEmpty()) active.recycle(spares.remove());
-            activeRecycledBytes = active.diskBytes;
-        }
-        return active;
+    /**
+     * The file that a lane fills, which is no older than another. A new one is opened by its first writer. Call only between rounds.
+     */
+    Segment active(Lane lane, @Nullable Segment oldest) {
+        Segment filled = active.get(lane);
+        if (filled != null && (filled.contents == null || (oldest != null && oldest.isNewerThan(filled)))) seal(lane);
+        return active.computeIfAbsent(lane, _ -> newSegment());
     }
 
-    /** Seals a full file and frees the dead ones. */
+    private Segment newSegment() {
+        String name = String.format(Locale.ROOT, "%s%012d", prefix, ++lastNumber);
+        var segment = new Segment(name, folder.clusterIdFile().marker(name));
+        segment.dense = true;
+        segment.droppedEpoch = Long.MAX_VALUE;
+        segment.contents = new Contents();
+        if (!spares.isEmpty()) segment.recycle(spares.remove());
+        return segment;
+    }
+
+    /** The size at which an active file is sealed. */
+    long fullBytes(Segment segment) {
+        return Math.clamp(segment.recycledBytes, fileBytes(), 2 * fileBytes());
+    }
+
+    private boolean isDone(Segment filled) {
+        boolean largeAndDead = filled.liveBytes == 0 && filled.diskBytes > fileBytes();
+        return filled.end >= fullBytes(filled) || filled.contents == null || largeAndDead || !filled.reusable();
+    }
+
+    private void seal(Lane lane) {
+        Segment full = Objects.requireNonNull(active.remove(lane));
+        full.contents = null;
+        sealed.add(full);
+        sealedSinceDeletion++;
+        // Only now, since chunks that were dropped before a restart count as live until they are dropped again.
+        mostLiveBytes = Math.max(mostLiveBytes, liveBytes);
+        noteEmptying();
+    }
+
+    /** Seals the full files and frees the dead ones. */
     public void tidy() {
-        liveBytes = active == null ? 0 : active.liveBytes;
+        liveBytes = 0;
+        for (Segment segment : active.values()) liveBytes += segment.liveBytes;
         for (Segment segment : sealed) liveBytes += segment.liveBytes;
         long fileBytes = fileBytes();
-        long full = Math.clamp(activeRecycledBytes, fileBytes, 2 * fileBytes);
-        boolean largeAndDead = active != null && active.liveBytes == 0 && active.diskBytes > fileBytes;
-        if (active != null && active.pins == 0 && (active.end >= full || largeAndDead || !active.reusable())) {
-            sealed.add(active);
-            active = null;
-            sealedSinceDeletion++;
-            // Only now, since chunks that were dropped before a restart count as live until they are dropped again.
-            mostLiveBytes = Math.max(mostLiveBytes, liveBytes);
-            noteEmptying();
+        for (Lane lane : Lane.values()) {
+            Segment filled = active.get(lane);
+            if (filled != null && filled.pins == 0 && isDone(filled)) seal(lane);
         }
         sealed.removeIf(segment -> segment.liveBytes == 0 && segment.pins == 0 && spares.add(segment));
         long spareBytes = 0;
@@ -105,7 +128,7 @@ public final class Segments {
             Segment spare = each.next();
             // A larger file would be sealed with a dead tail, which no compaction could win back.
             boolean waits = isLarge(spare) && sealedSinceDeletion < SEALS_PER_DELETION;
-            long room = waits ? 2 * liveBytes : liveBytes / 4;
+            long room = waits ? 2 * liveBytes : (long) ((allowance() - 1) / 3 * liveBytes);
             if (spare.reusable()
                     && spare.diskBytes <= 2 * fileBytes
                     && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, room)) {
@@ -121,7 +144,7 @@ public final class Segments {
                 deleting.decrementAndGet();
             });
         }
-        diskBytes = diskBytes(sealed) + spareBytes + (active == null ? 0 : active.diskBytes);
+        diskBytes = diskBytes(sealed) + spareBytes + diskBytes(active.values());
     }
 
     /** While checkpoints pause, as they do when epochs are late, no file empties. That says nothing about any one file. */
@@ -167,7 +190,7 @@ public final class Segments {
     /** How much disk a live byte may take. Compaction costs more the lower this is, so only a large store of checkpoints saves on it. */
     private double allowance() {
         double deadBytes = (double) DEAD_CHECKPOINT_FILES * folder.sizes().fileBytes();
-        return kind == ChunkId.Kind.LINEAGE ? 1.75 : 1 + Math.clamp(deadBytes / Math.max(1, liveBytes), 0.25, 0.75);
+        return kind == ChunkId.Kind.LINEAGE ? 1.75 : 1 + Math.clamp(deadBytes / Math.max(1, liveBytes), 0.125, 0.75);
     }
 
     /** A file that holds the bytes of a dropped chunk of that epoch or an earlier one. Spares come first, or they would be reused. */

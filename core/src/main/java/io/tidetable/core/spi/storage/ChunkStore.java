@@ -11,7 +11,7 @@ public interface ChunkStore {
     /** Lineage never waits behind checkpoints. All chunks of one call are of one kind. A chunk already held is replaced. */
     void put(List<ChunkBatch> batches, Runnable synced);
 
-    /** The synced chunks of a partition, less those dropped or found damaged. Opening the store verifies them all. */
+    /** The synced chunks of a partition, less those dropped or found damaged. See {@link Scrubber#hasVerifiedAll}. */
     List<Held> inventory(int partition);
 
     /** Gives those of the chunks that are held and intact, in the order asked. */

@@ -11,6 +11,12 @@ public interface Scrubber {
     /** Reads a little further. The store forgets a damaged chunk, and writes a damaged cluster id file anew. One step at a time. */
     void step(Consumer<Step> then);
 
+    /**
+     * Whether every chunk that the store holds has been read or written since it was opened. Opening reads only the lists of large
+     * files, and the first steps verify those files.
+     */
+    boolean hasVerifiedAll();
+
     /** The partitions of which a step or a read has found a chunk damaged, since the last call. */
     BitSet takeHarmed();
 
