@@ -62,6 +62,7 @@ class LateVerificationTest extends Script {
         startWithSlow(List.of(damaged));
         world.timeline.runFor(3 * SECOND);
         quieten();
+        assertThat(partitions()).noneMatch(p -> state.placement(p).inSync().contains(damaged.name));
 
         within(2 * VERIFY_SECONDS, this::isWhole);
         List<Server> others =
