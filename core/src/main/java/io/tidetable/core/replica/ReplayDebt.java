@@ -137,7 +137,9 @@ final class ReplayDebt {
     /** Deltas are worth it until they add up to a third of a base. Each disk keeps them beside it, and a load reads them all. */
     boolean wantsBase(UsualDelta usual) {
         long expectedBytes = hasWrittenDelta ? expectedDeltaBytes : (long) (usual.share * baseBytes);
-        return deltaBytes + expectedBytes >= (long) ((1 - headStart) * baseBytes / 3);
+        // An early base would only write an import's rows twice.
+        double share = growthBytes > expectedBytes ? 1 : 1 - headStart;
+        return deltaBytes + expectedBytes >= (long) (share * baseBytes / 3);
     }
 
     /** @param rowBytes what the rows took in memory and in the spill file, when the checkpoint began */
