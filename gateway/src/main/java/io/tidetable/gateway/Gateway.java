@@ -27,7 +27,7 @@ public final class Gateway implements AutoCloseable {
     private final InetSocketAddress respAddress;
 
     private Gateway(GatewayConfig config) throws IOException {
-        budgets = new Budgets(config.node().jobs());
+        budgets = new Budgets(config.memory(), config.node().jobs());
         work = new HeavyWork(
                 (int) StreamSupport.stream(config.loops().spliterator(), false).count(), budgets);
         // Its threads gather requests themselves, across accounts and sessions.

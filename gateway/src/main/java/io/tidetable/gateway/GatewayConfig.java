@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.tidetable.client.HomeNode;
+import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
@@ -32,6 +33,7 @@ public record GatewayConfig(
         Sockets sockets,
         EventLoopGroup loops,
         int connections,
+        GatewayLimits.Memory memory,
         Gathering gathering) {
 
     /**

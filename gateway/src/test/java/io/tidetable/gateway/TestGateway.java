@@ -74,6 +74,7 @@ public final class TestGateway implements AutoCloseable {
                 Sockets.NIO,
                 LOOPS,
                 connections,
+                GatewayLimits.Memory.USUAL,
                 new Gathering(Duration.ofMillis(1))));
     }
 

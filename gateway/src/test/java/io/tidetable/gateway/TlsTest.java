@@ -51,6 +51,7 @@ class TlsTest {
                         Sockets.NIO,
                         TestGateway.LOOPS,
                         GatewayLimits.CONNECTIONS,
+                        GatewayLimits.Memory.USUAL,
                         new Gathering(Duration.ofMillis(1))))) {
             assertThat(talk(caller, gateway.respAddress(), "PING\r\nQUIT\r\n")).isEqualTo("+PONG\r\n+OK\r\n");
             assertThat(talk(caller, gateway.httpAddress(), "GET /readyz HTTP/1.0\r\n\r\n"))

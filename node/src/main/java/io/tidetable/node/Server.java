@@ -33,6 +33,7 @@ import io.tidetable.node.jobs.Parentage;
 import io.tidetable.node.jobs.ProcessRole;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.memory.MemoryAccount;
+import io.tidetable.node.memory.MemoryPlan;
 import io.tidetable.node.port.ClientPolicy;
 import io.tidetable.node.port.RequestMeters;
 import io.tidetable.node.security.AccountsWatcher;
@@ -122,6 +123,7 @@ public final class Server {
                         .flatMap(Incarnation::outline)
                         .map(outline -> outline.job().catalog()),
                 backups::answer);
+        MemoryPlan plan = config.protocol().memory().plan();
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
                 FreeTime freeTime = new FreeTime(
@@ -147,16 +149,16 @@ public final class Server {
                         () -> current().filter(Incarnation::drivesErasures).isPresent());
                 backups;
                 KafkaSources kafka = new KafkaSources(
-                        config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry);
+                        config.id(),
+                        own.clientOptions(config.advertised(), tls).withHome(home()),
+                        registry,
+                        plan.kafkaInputBytes());
                 FeedSources feeds = new FeedSources(
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
                         own.clientOptions(parentage.nodeOf(config.advertised()), tls));
                 KafkaSinks sinks = new KafkaSinks(
-                        config.id(),
-                        own.clientOptions(config.advertised(), tls),
-                        registry,
-                        config.protocol().memory().processBytes())) {
+                        config.id(), own.clientOptions(config.advertised(), tls), registry, plan.sinkBytes())) {
             if (parentage instanceof Parentage.Node)
                 memory.prepareHeap(config.protocol().founding().partitions());
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
@@ -344,6 +346,7 @@ public final class Server {
                 Transport.SOCKETS,
                 loops,
                 config.clients().gatewayConnections(),
+                config.protocol().memory().plan().gateway(),
                 gathering);
     }
 }

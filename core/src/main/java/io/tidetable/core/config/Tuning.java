@@ -86,6 +86,10 @@ public record Tuning(
      * times, and a message between nodes holds 512 MiB at most.
      */
     public long shuffleBytes() {
+        return shuffleBytes(epochBytes);
+    }
+
+    public static long shuffleBytes(long epochBytes) {
         return Math.min(epochBytes, 96L << 20) * 8 / 3;
     }
 

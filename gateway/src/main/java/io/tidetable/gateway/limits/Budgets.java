@@ -15,15 +15,15 @@ public record Budgets(
         Budget wideReads,
         Budget pipelined,
         JobRoom jobs) {
-    public Budgets(Supplier<JobDirectory> directory) {
-        this(new Budget(GatewayLimits.IN_FLIGHT), new Budget(GatewayLimits.UPLOAD_BYTES), directory);
+    public Budgets(GatewayLimits.Memory memory, Supplier<JobDirectory> directory) {
+        this(new Budget(GatewayLimits.IN_FLIGHT), new Budget(memory.uploadBytes()), memory, directory);
     }
 
-    private Budgets(Budget inFlight, Budget uploads, Supplier<JobDirectory> directory) {
+    private Budgets(Budget inFlight, Budget uploads, GatewayLimits.Memory memory, Supplier<JobDirectory> directory) {
         this(
                 inFlight,
                 uploads,
-                new Budget(GatewayLimits.LARGE_REPLY_BYTES),
+                new Budget(memory.largeReplyBytes()),
                 new Budget(GatewayLimits.UNREAD_BYTES),
                 new Budget(GatewayLimits.WAITING_REPLIES),
                 new Budget(GatewayLimits.READ_AHEAD_BYTES),

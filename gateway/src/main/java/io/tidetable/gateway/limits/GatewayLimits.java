@@ -69,6 +69,11 @@ public final class GatewayLimits {
 
     public static final Duration HTTP_IDLE = Duration.ofMinutes(5);
 
+    /** What a node gives to {@link #UPLOAD_BYTES} and {@link #LARGE_REPLY_BYTES}, which is less if it has little memory. */
+    public record Memory(long uploadBytes, long largeReplyBytes) {
+        public static final Memory USUAL = new Memory(UPLOAD_BYTES, LARGE_REPLY_BYTES);
+    }
+
     private GatewayLimits() {}
 
     /** @throws Failure if one read cannot take that many keys */

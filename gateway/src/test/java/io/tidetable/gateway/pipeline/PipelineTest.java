@@ -39,7 +39,7 @@ class PipelineTest {
             new Budget(0),
             new Budget(0),
             new Budget(0),
-            new Budgets(() -> JobDirectory.EMPTY).jobs());
+            new Budgets(GatewayLimits.Memory.USUAL, () -> JobDirectory.EMPTY).jobs());
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Intake intake = new Intake(
             budgets.pipelined(),

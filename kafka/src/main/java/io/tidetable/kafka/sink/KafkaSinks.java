@@ -20,9 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs this node's share of the sinks that the job's parameters name. Each sink runs on one node. */
 public final class KafkaSinks implements AutoCloseable {
-    /** Unless its parameters say otherwise, a sink's budget is this share of its node's memory. */
-    private static final int BUDGET_DIVISOR = 10;
-
     private final String self;
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
@@ -35,10 +32,10 @@ public final class KafkaSinks implements AutoCloseable {
     /**
      * Starts no thread and opens no connection until a plan gives it a sink.
      *
-     * @param memoryBytes this node's memory limit
+     * @param defaultBudgetBytes a sink's budget, unless its parameters say otherwise
      */
-    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters, long memoryBytes) {
-        defaultBudgetBytes = memoryBytes / BUDGET_DIVISOR;
+    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters, long defaultBudgetBytes) {
+        this.defaultBudgetBytes = defaultBudgetBytes;
         this.self = self;
         this.clientOptions = clientOptions;
         this.meters = meters;

@@ -29,9 +29,10 @@ public final class KafkaSources implements Sources, AutoCloseable {
     /** P6. */
     private static final int FRESH_INTERVALS = 2;
 
-    /** Uncommitted input on this node, of one topic and of all. */
-    private static final int TOPIC_BYTES = 32 << 20, NODE_BYTES = 128 << 20;
+    /** Uncommitted input on this node, of one topic. */
+    private static final int TOPIC_BYTES = 32 << 20;
 
+    private final int inputBytes;
     private final String self;
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
@@ -46,8 +47,13 @@ public final class KafkaSources implements Sources, AutoCloseable {
     private volatile boolean restoring;
     private boolean closed;
 
-    /** Starts no thread and opens no connection until a plan names a topic. */
-    public KafkaSources(String self, ClientOptions clientOptions, MeterRegistry meters) {
+    /**
+     * Starts no thread and opens no connection until a plan names a topic.
+     *
+     * @param inputBytes the uncommitted input of all topics on this node
+     */
+    public KafkaSources(String self, ClientOptions clientOptions, MeterRegistry meters, int inputBytes) {
+        this.inputBytes = inputBytes;
         this.self = self;
         this.clientOptions = clientOptions;
         this.meters = meters;
@@ -119,7 +125,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
         long patienceNanos = TimeUnit.MILLISECONDS.toNanos((long) FRESH_INTERVALS * plan.intervalMillis());
         Map<SourceSettings, Feed.Task> tasks = new HashMap<>();
         List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
-        int pendingBytes = Math.min(TOPIC_BYTES, NODE_BYTES / Math.max(1, sources.size()));
+        int pendingBytes = Math.min(TOPIC_BYTES, inputBytes / Math.max(1, sources.size()));
         fetches = !sources.isEmpty();
         restoring = plan.parameters().stream()
                 .anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING));

@@ -40,7 +40,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     public MemoryAccount(MemoryLimits limits, MeterRegistry meters) {
         this.limits = limits;
         Memory.returnFreedBlocks();
-        jvm.aimHeapAt(limits.usualHeapBytes(use.mostHeap()));
+        jvm.aimHeapAt(limits.plan().usualHeapBytes(use.mostHeap()));
         every(PERIOD, this::measure);
         every(PERIOD, new HeapPages()::follow);
         every(GIVE_BACK_PERIOD, this::giveBack);
@@ -64,7 +64,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         long bytes = Math.max(MemoryLimits.MIN_PROCESS_BYTES, processBytes);
         if (bytes == limits.processBytes()) return;
         limits = new MemoryLimits(bytes, limits.rowBytes());
-        jvm.aimHeapAt(limits.usualHeapBytes(use.mostHeap()));
+        jvm.aimHeapAt(limits.plan().usualHeapBytes(use.mostHeap()));
     }
 
     /** The least limit under which this process would keep its standbys and take input, once it had spilled what it can. Any thread. */
@@ -120,7 +120,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
 
     @Override
     public long keyBytes() {
-        return limits.keyBytes();
+        return limits.plan().keyBytes();
     }
 
     private void measure() {

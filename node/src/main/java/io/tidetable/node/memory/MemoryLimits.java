@@ -11,16 +11,8 @@ import io.tidetable.wire.jobs.JobResources;
 public record MemoryLimits(long processBytes, long rowBytes) {
     public static final long MIN_PROCESS_BYTES = JobResources.MIN_MEMORY_BYTES;
 
-    /** From this limit on, the heap's part holds all queues at their usual sizes. */
-    private static final long ROOMY_PROCESS_BYTES = 3L << 30;
-
-    /** The rest is left to the input that is under way, and to updates. */
-    private static final double SHARE_FOR_INPUT = 0.85;
-
-    private static final int KEY_DIVISOR = 20;
-
     /** A collector that is left less than the rest stalls the threads that allocate. */
-    private static final double LIVE_SHARE_OF_HEAP = 0.7;
+    static final double LIVE_SHARE_OF_HEAP = 0.7;
 
     /** Past this, the work of an epoch may no longer fit. */
     private static final double MAX_LIVE_SHARE_OF_HEAP = 0.85;
@@ -49,24 +41,8 @@ public record MemoryLimits(long processBytes, long rowBytes) {
         if (rowBytes <= 0) throw new IllegalArgumentException("row-memory-limit must be above 0");
     }
 
-    /** The default size of a queue or a buffer. Full ones must fit a small node's memory, which nothing else enforces. */
-    public long scaled(long usualBytes) {
-        return (long) (usualBytes * Math.min(1, (double) processBytes / ROOMY_PROCESS_BYTES));
-    }
-
-    /** What the fingerprints of idempotency keys may take. It comes out of the part that input leaves. */
-    long keyBytes() {
-        return processBytes / KEY_DIVISOR;
-    }
-
-    /** The heap's part of the limit. It counts as taken, since the collector fills it whenever that suits it. */
-    long heapBytes(long mostHeap) {
-        return Math.min(mostHeap, processBytes / 2);
-    }
-
-    /** What the collector aims at. It overshoots that under overload, and keeps what it has taken for minutes. */
-    long usualHeapBytes(long mostHeap) {
-        return Math.min(mostHeap, processBytes / 3);
+    public MemoryPlan plan() {
+        return new MemoryPlan(processBytes);
     }
 
     static boolean heapExhausted(Use use) {
@@ -74,13 +50,13 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     }
 
     long countedBytes(Use use) {
-        return Math.max(use.rows, use.offHeap) + Math.max(use.heap, heapBytes(use.mostHeap));
+        return Math.max(use.rows, use.offHeap) + Math.max(use.heap, plan().heapBytes(use.mostHeap));
     }
 
     /** What the limit leaves for more rows. Garbage does not count, since a collection frees it. */
     long leftBytes(Use use) {
         if (heapExhausted(use)) return 0;
-        return processBytes - Math.max(use.rows, use.offHeap) - Math.max(use.liveHeap, heapBytes(use.mostHeap));
+        return processBytes - Math.max(use.rows, use.offHeap) - Math.max(use.liveHeap, plan().heapBytes(use.mostHeap));
     }
 
     /** 1 where input is pushed back on, by whichever of the process, its rows and its heap is fullest. */
@@ -92,7 +68,7 @@ public record MemoryLimits(long processBytes, long rowBytes) {
 
     /** How many bytes of rows must go to bring the process and its rows down to that pressure. Garbage does not count. */
     long rowBytesAbove(Use use, double pressure) {
-        double roomBytes = SHARE_FOR_INPUT * processBytes - heapBytes(use.mostHeap);
+        double roomBytes = plan().inputStopBytes() - plan().heapBytes(use.mostHeap);
         return (long) Math.max(use.rows - pressure * rowBytes, Math.max(use.rows, use.offHeap) - pressure * roomBytes);
     }
 
@@ -106,7 +82,7 @@ public record MemoryLimits(long processBytes, long rowBytes) {
 
     private double processPressure(Use use) {
         // The heap's part is left out of both sides, or a small node would look nearly full while it is empty.
-        long heap = heapBytes(use.mostHeap);
-        return (countedBytes(use) - heap) / (SHARE_FOR_INPUT * processBytes - heap);
+        long heap = plan().heapBytes(use.mostHeap);
+        return (countedBytes(use) - heap) / (plan().inputStopBytes() - heap);
     }
 }

@@ -149,7 +149,7 @@ public final class SharedSettings {
                 connections,
                 gatewayConnections,
                 inFlight,
-                clientBufferBytes.orElse(memoryLimits().scaled(ClientLimits.DEFAULTS.bufferBytes())));
+                clientBufferBytes.orElse(memoryLimits().plan().clientBufferBytes()));
     }
 
     /** However many nodes share a machine, each gets enough to hold some rows. */
