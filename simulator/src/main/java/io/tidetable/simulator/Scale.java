@@ -53,6 +53,7 @@ final class Scale implements Caller, AutoCloseable {
     private final World world;
     private final ClusterState state;
     private final TrafficMeter meter;
+    private final Phases phases;
     private final Shape shape;
     private long offset;
     private long requests;
@@ -69,7 +70,9 @@ final class Scale implements Caller, AutoCloseable {
         state = epochs.state();
         world.watch(epochs);
         found();
-        meter = new TrafficMeter(world, world.network.chargeForPackets(COSTS));
+        phases = new Phases(world);
+        world.watch(phases);
+        meter = new TrafficMeter(world, world.network.chargeForPackets(COSTS), phases);
         world.watch(meter);
     }
 
@@ -98,6 +101,7 @@ final class Scale implements Caller, AutoCloseable {
         events.print(out, "events, per epoch");
         TrafficMeter.Traffic both = withUpdates();
         both.print(out, "events and updates, per epoch");
+        phases.print(out);
         out.printf(Locale.ROOT, "packets that servers send for an update: %.2f%n", packetsPerUpdate(events, both));
         long start = world.now();
         world.servers.getLast().kill();

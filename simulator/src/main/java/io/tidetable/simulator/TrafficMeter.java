@@ -39,9 +39,10 @@ final class TrafficMeter implements Watcher {
      * @param byKind what a node sent, on average
      * @param packets what each machine sent, fewest first
      * @param epochMillis for each epoch, from its tick to its commit
+     * @param busyShares the share of the time that each machine spent on packets, least first
      */
     record Traffic(
-            Map<String, Count> byKind, double[] packets, Count controller, Count controlLog, List<Long> epochMillis) {
+            Map<String, Count> byKind, double[] packets, Count controller, Count controlLog, List<Long> epochMillis, double[] busyShares) {
         double meanPackets() {
             return Arrays.stream(packets).average().orElseThrow();
         }
@@ -59,6 +60,12 @@ final class TrafficMeter implements Watcher {
                     packets[packets.length - 2],
                     packets[packets.length - 1],
                     epochMillis);
+            out.printf(
+                    Locale.ROOT,
+                    "time spent on packets: median machine %.0f%%, second busiest %.0f%%, busiest %.0f%%%n",
+                    100 * busyShares[busyShares.length / 2],
+                    100 * busyShares[busyShares.length - 2],
+                    100 * busyShares[busyShares.length - 1]);
         }
 
         private static void line(PrintStream out, String label, Count count) {
@@ -69,26 +76,20 @@ final class TrafficMeter implements Watcher {
     private final World world;
     private final Wire wire;
     private final Map<String, Count> byKind = new TreeMap<>();
-    private final List<Long> epochMillis = new ArrayList<>();
+    private final Phases phases;
     private Count controller = Count.NONE;
     private Count controlLog = Count.NONE;
-    private long tick;
-    private long tickNanos;
-    private boolean open;
+    private long takenNanos;
 
-    TrafficMeter(World world, Wire wire) {
+    TrafficMeter(World world, Wire wire, Phases phases) {
+        this.phases = phases;
         this.world = world;
         this.wire = wire;
+        takenNanos = world.now();
     }
 
     @Override
     public void sent(Server from, Server to, Message message) {
-        Message order = message instanceof ToExecutor.ForRow relayed ? relayed.order() : message;
-        if (order instanceof ToExecutor.Tick next && next.tick() != tick) {
-            tick = next.tick();
-            tickNanos = world.now();
-        }
-        open |= message instanceof ToExecutor.Opening;
         if (from.equals(to)) return;
         Count one = new Count(1, Envelope.CODEC.size(new Envelope(0, message)));
         byKind.merge(message.getClass().getSimpleName(), one, Count::plus);
@@ -107,11 +108,6 @@ final class TrafficMeter implements Watcher {
     @Override
     public void committed(byte[] controlRecord) {
         controlLog = controlLog.plus(new Count(1, controlRecord.length));
-        if (!open
-                || Proposal.CODEC.decode(controlRecord).decisions().stream()
-                        .noneMatch(Decision.Commit.class::isInstance)) return;
-        open = false;
-        epochMillis.add((world.now() - tickNanos) / Timeline.MILLI);
     }
 
     /**
@@ -126,10 +122,14 @@ final class TrafficMeter implements Watcher {
                 .sorted()
                 .mapToDouble(sent -> (double) sent / times)
                 .toArray();
+        double[] busyShares = Arrays.stream(wire.takeBusyNanos())
+                .sorted()
+                .mapToDouble(nanos -> (double) nanos / Math.max(1, world.now() - takenNanos))
+                .toArray();
+        takenNanos = world.now();
         var traffic =
-                new Traffic(perNode, packets, controller.over(times), controlLog.over(times), List.copyOf(epochMillis));
+                new Traffic(perNode, packets, controller.over(times), controlLog.over(times), phases.takeEpochMillis(), busyShares);
         byKind.clear();
-        epochMillis.clear();
         controller = controlLog = Count.NONE;
         return traffic;
     }

@@ -46,12 +46,14 @@ public final class Wire {
     private final Map<Direction, Flow> flows = new HashMap<>();
     private final long[] busyUntil;
     private final long[] packets;
+    private final long[] busyNanos;
 
     Wire(World world, Costs costs) {
         this.world = world;
         this.costs = costs;
         busyUntil = new long[world.setup.nodes()];
         packets = new long[world.setup.nodes()];
+        busyNanos = new long[world.setup.nodes()];
     }
 
     /** What each machine has sent since the last call, acknowledgements included. */
@@ -59,6 +61,13 @@ public final class Wire {
         long[] counts = packets.clone();
         Arrays.fill(packets, 0);
         return counts;
+    }
+
+    /** The time that each machine has been given to spend on packets since the last call. */
+    public long[] takeBusyNanos() {
+        long[] times = busyNanos.clone();
+        Arrays.fill(busyNanos, 0);
+        return times;
     }
 
     /** @param arrived runs once both machines have done their work, in the order of the calls for one direction */
@@ -124,6 +133,7 @@ public final class Wire {
     }
 
     private void work(int machine, long nanos, Runnable then) {
+        busyNanos[machine] += nanos;
         busyUntil[machine] = Math.max(busyUntil[machine], world.now()) + nanos;
         world.timeline.after(busyUntil[machine] - world.now(), then);
     }
