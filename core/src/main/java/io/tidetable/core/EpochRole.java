@@ -20,8 +20,6 @@ final class EpochRole implements Role {
     private final ClusterState state;
     private final Workers workers;
     private final SourcePlanner sources;
-    private long tickedIn;
-    private long lastTick;
     private long openedEpoch;
     private long tickNanos;
     private boolean bulkAlone;
@@ -73,12 +71,7 @@ final class EpochRole implements Role {
 
     void receive(Peer from, ToExecutor message) {
         switch (message) {
-            case ToExecutor.ForRow _ -> throw new IllegalArgumentException("not for a role: " + message);
             case ToExecutor.Tick tick -> {
-                // Ticks come through different relays, so one that was given up may follow the next.
-                if (tickedIn == state.routingVersion() && tick.tick() - lastTick < 0) return;
-                tickedIn = state.routingVersion();
-                lastTick = tick.tick();
                 tickNanos = context.now();
                 context.host().passed(EpochStep.TICKED, state.nextEpoch(), 0);
                 bulkAlone = tick.quotas().bulkAlone();

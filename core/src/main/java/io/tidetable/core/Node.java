@@ -1,5 +1,7 @@
 package io.tidetable.core;
 
+import io.tidetable.core.message.Mail;
+import io.tidetable.core.deputy.Deputy;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
@@ -44,6 +46,7 @@ public final class Node {
     private final Membership membership;
     private final Forwarder forwarder;
     private final Leadership leadership;
+    private final Deputy deputy;
     private List<Early> early = new ArrayList<>();
     private volatile @Nullable Roles roles;
     private volatile boolean drivesErasures;
@@ -58,6 +61,7 @@ public final class Node {
         membership = new Membership(context, lease, disk, this::stateChanged);
         forwarder = new Forwarder(context, lease, membership);
         leadership = new Leadership(config, ports, lease);
+        deputy = new Deputy(ports);
     }
 
     /** What each voter applies the control log to. */
@@ -95,12 +99,7 @@ public final class Node {
                     membership.redirect(from);
             }
             case ToMember message -> receive(from, message);
-            case ToExecutor.ForRow(List<Peer> others, ToExecutor.Order order) -> {
-                var inner = new Envelope(envelope.format(), envelope.routingVersion(), order);
-                others.forEach(other -> context.ports().links().send(other, TrafficClass.PROMPT, inner));
-                context.ports().links().flush();
-                receive(from, inner);
-            }
+            case Mail mail -> receive(envelope.format(), mail);
             default -> {
                 if (member == null || isEarly(envelope)) early.add(new Early(from, envelope));
                 else member.receive(from, envelope);
@@ -108,7 +107,17 @@ public final class Node {
         }
     }
 
-    /** A relayed order can overtake the decisions before it. */
+    private void receive(Format format, Mail mail) {
+        switch (mail) {
+            case Mail.ToRow row -> deputy.passDown(format, row);
+            case Mail.Down down -> context.uplink().receive(format, down);
+            case Mail.Up up when up.controller().equals(context.self()) -> leadership.receive(format, up.letter());
+            case Mail.Up up -> deputy.passUp(format, up);
+            case Mail.FromRow row -> row.letters().forEach(letter -> leadership.receive(format, letter));
+        }
+    }
+
+    /** An order finds a node behind while that waits for the whole state. */
     private boolean isEarly(Envelope envelope) {
         return envelope.routingVersion() > context.state().routingVersion()
                 || (envelope.message() instanceof ToExecutor.Order order

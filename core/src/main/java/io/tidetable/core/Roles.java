@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import io.tidetable.core.message.Mail;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Health;
@@ -188,7 +189,7 @@ final class Roles {
             case ToProbe message -> probes.receive(from, message);
             case ToHotRowCache.Borrow borrow -> router.handle(borrow.read(), reading.hotRowCache.borrower(from));
             case ToHotRowCache.Lent lent -> reading.hotRowCache.lent(lent.reply());
-            case ToController _, ToMember _ ->
+            case Mail _, ToController _, ToMember _ ->
                 throw new IllegalArgumentException("not for a role: " + envelope.message());
         }
     }

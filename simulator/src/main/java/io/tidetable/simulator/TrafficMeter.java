@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import io.tidetable.core.message.Mail;
+import io.tidetable.core.message.FromController;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
@@ -89,20 +91,15 @@ final class TrafficMeter implements Watcher {
     }
 
     @Override
-    public void sent(Server from, Server to, Message message) {
+    public void carried(Server from, Server to, Message message) {
         if (from.equals(to)) return;
         Count one = new Count(1, Envelope.CODEC.size(new Envelope(0, message)));
         byKind.merge(message.getClass().getSimpleName(), one, Count::plus);
-        if (message instanceof ToController
-                ? world.control.leader().equals(Optional.of(to))
-                : ordersOfController(message) && world.control.leader().equals(Optional.of(from)))
+        Optional<Server> leader = world.control.leader();
+        boolean isMail = message instanceof Mail;
+        if ((leader.equals(Optional.of(to)) && (isMail || message instanceof ToController))
+                || (leader.equals(Optional.of(from)) && (isMail || message instanceof FromController)))
             controller = controller.plus(one);
-    }
-
-    private static boolean ordersOfController(Message message) {
-        return message instanceof ToMember
-                || message instanceof ToExecutor.Order
-                || message instanceof ToExecutor.ForRow;
     }
 
     @Override

@@ -348,6 +348,7 @@ abstract class Script {
                 1 << 12,
                 pace.bulkBytesPerSecond(),
                 4,
+                Integer.getInteger("scriptDeputiesAbove", Tuning.DEFAULTS.deputiesAbove()),
                 standbys,
                 balance);
         var delays = new Setup.Delays(200 * MICRO, 500 * MICRO, 500 * MICRO, 20 * MILLI);

@@ -208,6 +208,7 @@ abstract class SmallEpochs extends Script {
                 was.chunkBytes(),
                 was.bulkBytesPerSecond(),
                 was.followerSpread(),
+                was.deputiesAbove(),
                 was.standbys(),
                 was.balance());
         return new Setup(

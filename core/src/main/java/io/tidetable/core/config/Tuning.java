@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
  * @param chunkBytes the size of a checkpoint's parts and a scan's pages
  * @param bulkBytesPerSecond the most for one node's repairs and checkpoints
  * @param followerSpread over how many nodes one node's followers are spread
+ * @param deputiesAbove the most members that the controller serves without deputies
  * @param standbys whether each partition's first follower keeps its rows in memory
  * @param balance whether the controller moves partitions for load and for slow nodes
  */
@@ -44,6 +45,7 @@ public record Tuning(
         int chunkBytes,
         long bulkBytesPerSecond,
         int followerSpread,
+        int deputiesAbove,
         boolean standbys,
         boolean balance) {
     public static final int MAX_READABLE_EPOCHS = 16;
@@ -68,6 +70,7 @@ public record Tuning(
             1 << 20,
             64L << 20,
             6,
+            100,
             true,
             true);
 

@@ -169,6 +169,8 @@ final class Controller {
         leases.reads().announceReveal();
         coordinator.announce(decided);
         // Following a failover's record takes this node a tenth of a second, which the others can spend on the same.
+        if (proposal.decisions().stream().anyMatch(Decision.Disruptive.class::isInstance))
+            context.dispatch().flush();
         context.ports().links().flush();
         tracker.follow();
         leases.reads().follow();
@@ -192,7 +194,9 @@ final class Controller {
     }
 
     private void poll() {
-        tracker.age(pauses.look(context.now()));
+        long listenedNanos = pauses.look(context.now());
+        context.dispatch().age(listenedNanos);
+        tracker.age(listenedNanos);
         admissions.invite();
         leases.reads().poll();
         missing.poll();

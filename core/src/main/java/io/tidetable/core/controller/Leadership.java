@@ -1,5 +1,7 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.message.Mail;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.input.SenderDirectory;
@@ -78,6 +80,10 @@ public final class Leadership implements ControlLog.Listener {
     public void keep(ToMember.Hiccups latest) {
         hiccups = latest;
         ports.controlLog().extendLoyalty(Duration.ofNanos(latest.extraPatienceNanos()));
+    }
+
+    public void receive(Format format, Mail.Letter letter) {
+        if (controller != null) controller.context().dispatch().receive(format, letter);
     }
 
     /** Returns whether this node is the controller. */

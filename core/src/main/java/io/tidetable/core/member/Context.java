@@ -1,5 +1,6 @@
 package io.tidetable.core.member;
 
+import io.tidetable.core.deputy.Uplink;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.message.Envelope;
@@ -14,14 +15,15 @@ import io.tidetable.core.spi.engine.Workers;
 import java.time.Duration;
 
 /** What all roles of one incarnation share. */
-public record Context(NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits) {
+public record Context(NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits, Uplink uplink) {
     public Context(NodeConfig config, Ports ports, ClusterState state) {
         this(
                 config,
                 ports,
                 state,
                 new InputPressure(ports),
-                new Waits(config.tuning(), ports.host().nanos()));
+                new Waits(config.tuning(), ports.host().nanos()),
+                new Uplink(config.self(), ports, state));
     }
 
     public Peer self() {
@@ -50,7 +52,7 @@ public record Context(NodeConfig config, Ports ports, ClusterState state, InputP
     }
 
     public void tellController(ToController message) {
-        send(state.controller(), TrafficClass.PROMPT, message);
+        uplink.send(message);
     }
 
     public void sendDiscovery(String address, Message message) {

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class Membership {
     private static final Duration JOIN_PERIOD = Duration.ofMillis(100);
 
+    private record Image(Peer sender, long version) {}
+
     private final Context context;
     private final ClusterState state;
     private final Lease lease;
@@ -42,8 +44,8 @@ public final class Membership {
     private final Set<Peer> linked = new LinkedHashSet<>();
     private final Map<String, Long> joinRequestedNanos = new TreeMap<>();
 
-    /** By sender, since a former controller may still be sending its state when the next one begins. */
-    private final Map<Peer, SnapshotPart.Joiner> arriving = new HashMap<>();
+    /** A former controller may still be sending its state when the next one begins, or may break off and take the lead again. */
+    private final Map<Image, SnapshotPart.Joiner> arriving = new HashMap<>();
 
     private ToMember.Invite invite = new ToMember.Invite(0, "");
     private final DiskProbe disk;
@@ -116,9 +118,9 @@ public final class Membership {
 
     public void received(Peer from, ToMember.State newer) {
         Optional<byte[]> snapshot =
-                arriving.computeIfAbsent(from, _ -> new SnapshotPart.Joiner()).add(newer.part());
+                arriving.computeIfAbsent(new Image(from, newer.version()), _ -> new SnapshotPart.Joiner()).add(newer.part());
         if (snapshot.isEmpty()) return;
-        arriving.remove(from);
+        arriving.remove(new Image(from, newer.version()));
         askedForState = null;
         if (newer.version() <= state.version()) return;
         state.restore(snapshot.get());
@@ -129,7 +131,7 @@ public final class Membership {
         invited(new ToMember.Invite(state.version(), state.controller().address()));
 
         askedForState = null;
-        arriving.keySet().removeIf(state.nodes()::wasRemoved);
+        arriving.keySet().removeIf(image -> state.nodes().wasRemoved(image.sender));
         ClusterIdStore mark = context.ports().mark();
         if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {
             context.host().halt(foreignDisk(mark.cluster(), state.cluster()));

@@ -2,4 +2,4 @@ package io.tidetable.core.message;
 
 /** What nodes say to one another, by the role that receives it. */
 public sealed interface Message
-        permits ToController, ToMember, ToExecutor, ToLog, ToReplicator, ToHotRowCache, ToProbe, ToDetour {}
+        permits Mail, ToController, FromController, ToExecutor, ToLog, ToReplicator, ToHotRowCache, ToProbe, ToDetour {}

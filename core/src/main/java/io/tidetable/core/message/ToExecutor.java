@@ -14,12 +14,8 @@ import java.util.List;
 
 /** The messages of an epoch. Each counts only in the routing version of its envelope. */
 public sealed interface ToExecutor extends Message {
-    /** The controller's message for a whole row of the grid. The receiver passes it on to the others, and takes it itself. */
-    @Tag(0x7a19)
-    record ForRow(List<Peer> others, Order order) implements ToExecutor {}
-
     /** What the controller tells all owners in each epoch. */
-    sealed interface Order extends ToExecutor {
+    sealed interface Order extends ToExecutor, FromController {
         /** That of the state which the receiver must have reached. */
         long version();
     }
@@ -63,7 +59,7 @@ public sealed interface ToExecutor extends Message {
     /**
      * An {@link Open} on its way, with a {@link PackedManifest}.
      *
-     * @param input what its commit will consume, as a {@link PackedInput}. Openings are relayed and commits are not, so this spares the controller a copy for each owner.
+     * @param input what its commit will consume, as a {@link PackedInput}. The commit then need not repeat it.
      */
     @Tag(0xed38)
     record Opening(

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Messages about a node's place in the cluster. */
-public sealed interface ToMember extends Message {
+public sealed interface ToMember extends FromController {
     /** A discovery message: where the controller was, as of that version of the state. */
     @Tag(0x1b29)
     record Invite(long version, String address) implements ToMember {}

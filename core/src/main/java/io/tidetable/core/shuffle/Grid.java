@@ -53,13 +53,6 @@ public final class Grid {
         return inRow < owners.size() ? inRow : inRow - columns;
     }
 
-    /** The owners, row by row. */
-    public List<List<Peer>> rows() {
-        return IntStream.range(0, Math.ceilDiv(owners.size(), columns))
-                .mapToObj(row -> owners.subList(row * columns, Math.min(owners.size(), (row + 1) * columns)))
-                .toList();
-    }
-
     /** All columns, starting after the sender's own, so that the senders do not all turn to one receiver at once. */
     public int[] columnsAfter(int sender) {
         return IntStream.rangeClosed(1, columns)

@@ -13,6 +13,9 @@ public interface Links {
      */
     void send(Peer to, TrafficClass trafficClass, Envelope message);
 
+    /** Has a message that came through other nodes arrive, as if its sender's link had brought it now. */
+    void deliver(Peer from, Envelope message);
+
     /** Has the prompt traffic class's messages leave now, and not after the protocol thread's waiting tasks. It changes only how long they take. */
     default void flush() {}
 

@@ -62,9 +62,13 @@ public final class TcpLinks implements Links, AutoCloseable {
     public void send(Peer to, TrafficClass trafficClass, Envelope message) {
         Target target = target(to);
         if (target.forgotten) return;
-        if (to.incarnation() == self.incarnation())
-            Inbound.handOver(host, message, () -> receiver.accept(self, message));
+        if (to.incarnation() == self.incarnation()) deliver(self, message);
         else link(target, to, trafficClass).send(message);
+    }
+
+    @Override
+    public void deliver(Peer from, Envelope message) {
+        Inbound.handOver(host, message, () -> receiver.accept(from, message));
     }
 
     @Override

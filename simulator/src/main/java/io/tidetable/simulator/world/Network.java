@@ -1,5 +1,8 @@
 package io.tidetable.simulator.world;
 
+import io.tidetable.core.message.Mail;
+import io.tidetable.core.message.Message;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.time.Timeline;
@@ -126,11 +129,31 @@ public final class Network {
     /** What the receiver gets. */
     Envelope launch(Server from, Server to, Envelope envelope) {
         for (Watcher watcher : world.watchers) {
+            watcher.carried(from, to, envelope.message());
             watcher.sent(from, to, envelope.message());
             watcher.sentIn(from, envelope.format());
         }
+        if (envelope.message() instanceof Mail mail) showContents(from, to, mail);
         if (from.equals(to)) return envelope;
         return world.setup.encoded() ? Envelope.CODEC.decode(Envelope.CODEC.encode(envelope)) : envelope;
+    }
+
+    private void showContents(Server from, Server to, Mail mail) {
+        switch (mail) {
+            case Mail.ToRow row -> {
+                for (Mail.Addressee addressee : row.addressees())
+                    for (int place : addressee.items())
+                        show(from, addressee.member(), row.items().get(place).message());
+            }
+            case Mail.Down down when from.name.equals(down.route().controller().name()) ->
+                down.items().forEach(item -> world.watchers.forEach(watcher -> watcher.sent(from, to, item.message())));
+            case Mail.Up up -> show(from, up.controller(), up.letter().message());
+            case Mail.Down _, Mail.FromRow _ -> {}
+        }
+    }
+
+    private void show(Server from, Peer to, Message message) {
+        for (Watcher watcher : world.watchers) watcher.sent(from, world.serverAt(to.address()), message);
     }
 
     void block(Channel channel) {

@@ -21,6 +21,7 @@ final class PeerLinks implements Links {
     private final ProtocolThread protocol;
     private final Map<Peer, Channel[]> channels = new HashMap<>();
     private final Set<Peer> forgotten = new HashSet<>();
+    private final Set<Peer> asked = new HashSet<>();
     private Consumer<Peer> onGone = _ -> {};
 
     PeerLinks(Server server, Peer self, ProtocolThread protocol) {
@@ -37,6 +38,12 @@ final class PeerLinks implements Links {
         if (trafficClasses[trafficClass.ordinal()] == null)
             trafficClasses[trafficClass.ordinal()] = new Channel(this, to, trafficClass);
         trafficClasses[trafficClass.ordinal()].send(message);
+    }
+
+    @Override
+    public void deliver(Peer from, Envelope message) {
+        Incarnation receiver = server.incarnation();
+        if (!ended() && receiver != null) receiver.deliver(from, message);
     }
 
     @Override
@@ -70,9 +77,11 @@ final class PeerLinks implements Links {
     public boolean gone(Peer peer) {
         Server target = world.serverAt(peer.address());
         if (target.handicaps.rejects && !target.equals(server)) return true;
+        // As in the real links, the first question makes a connection.
+        boolean linked = !asked.add(peer) || channels.containsKey(peer);
         Incarnation there = target.incarnation();
         return (there == null || !there.peer.equals(peer) || target.handicaps.slandered)
-                && channels.containsKey(peer)
+                && linked
                 && target.powered()
                 && !target.handicaps.firewalled
                 && world.network.connected(server, target);

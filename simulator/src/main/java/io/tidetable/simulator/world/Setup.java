@@ -55,6 +55,7 @@ public record Setup(
                 (int) dice.spread(128, 1 << 13),
                 dice.spread(1 << 15, 1 << 24),
                 dice.between(2, 12),
+                dice.chance(0.5) ? dice.between(3, nodes - 1) : Tuning.DEFAULTS.deputiesAbove(),
                 dice.chance(0.75),
                 dice.chance(0.7));
         Sizes sizes = new Sizes(

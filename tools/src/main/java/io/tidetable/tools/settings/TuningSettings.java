@@ -124,6 +124,13 @@ public final class TuningSettings {
     int heirSpread = DEFAULTS.followerSpread();
 
     @Option(
+            names = "--deputies-above",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "In a cluster of more nodes than this, deputies carry the controller's messages.")
+    int deputiesAbove = DEFAULTS.deputiesAbove();
+
+    @Option(
             names = "--standbys",
             paramLabel = "true|false",
             arity = "1",
@@ -160,6 +167,7 @@ public final class TuningSettings {
                 chunkBytes,
                 bulkBytesPerSecond,
                 heirSpread,
+                deputiesAbove,
                 standbys,
                 balance);
     }

@@ -1,5 +1,7 @@
 package io.tidetable.core.controller.context;
 
+import io.tidetable.core.deputy.Dispatch;
+import io.tidetable.core.message.FromController;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.message.Envelope;
@@ -26,6 +28,7 @@ public final class LeaderContext {
     private final NodeConfig config;
     private final Ports ports;
     private final ClusterState state;
+    private final Dispatch dispatch;
     private final Tally tally = new Tally();
     private final long startNanos;
     private boolean left;
@@ -34,6 +37,7 @@ public final class LeaderContext {
         this.config = config;
         this.ports = ports;
         this.state = state;
+        dispatch = new Dispatch(config, ports, state);
         startNanos = now();
     }
 
@@ -103,14 +107,12 @@ public final class LeaderContext {
         if (!left) task.run();
     }
 
-    /** Only an epoch's messages wait for the receiver to know the routing version. */
-    public void send(Peer to, Message message) {
-        ports.links()
-                .send(
-                        to,
-                        TrafficClass.PROMPT,
-                        new Envelope(
-                                state.format(), message instanceof ToExecutor ? state.routingVersion() : 0, message));
+    public void send(Peer to, FromController message) {
+        dispatch.send(to, message);
+    }
+
+    public Dispatch dispatch() {
+        return dispatch;
     }
 
     /** The decision that removes a member. The controller cannot remove its own node, and hands over the lead instead. */

@@ -152,8 +152,7 @@ public final class EpochCoordinator {
         freshness.ticked(now, reports.asked());
         passed(EpochStep.TICKING, state.nextEpoch(), 0);
         ToExecutor.Tick message = input.tick(++tick, now);
-        orders.sendToOwners(message, tick);
-        for (Peer member : reports.asked()) if (!owners.contains(member)) context.send(member, message);
+        reports.asked().forEach(member -> context.send(member, message));
         context.after(beat.latestNanos() - now, wake);
     }
 
@@ -216,7 +215,7 @@ public final class EpochCoordinator {
                 state.layout().owners(),
                 input.manifest().consumed(),
                 state);
-        orders.sendToOwners(message, tick);
+        orders.open(message);
         leases.renewOwed();
     }
 
