@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * letters go in one bundle as soon as all have answered an order or a decision, and otherwise after a short wait.
  */
 public final class Deputy {
-    static final Duration LINGER = Duration.ofMillis(Long.getLong("linger", 10));
+    static final Duration LINGER = Duration.ofMillis(10);
 
     private static final class Bundle {
         final Peer controller;

@@ -1,5 +1,6 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.shuffle.EarlyRelay;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.ingest.BlockSender;
 import io.tidetable.core.ingest.LargeBatch;
@@ -129,6 +130,7 @@ public final class EpochExecutor {
     private final Runnable released;
     private final Staging staging = new Staging();
     private final BlockSender sender;
+    private EarlyRelay earlyRelay;
     private Runnable onPrepared = () -> {};
     private long routingVersion;
     private ToExecutor.@Nullable Open opened;
@@ -163,6 +165,7 @@ public final class EpochExecutor {
         this.replicator = replicator;
         this.released = released;
         sender = new BlockSender(context);
+        earlyRelay = new EarlyRelay(context, staging);
         routingVersion = state.routingVersion();
     }
 
@@ -182,6 +185,7 @@ public final class EpochExecutor {
         // The epoch is about to be aborted, and keeping its blocks could take any amount of memory.
         if (run != null && run.overflowed && !run.aborting) return;
         staging.add(from, records);
+        if (records instanceof ToExecutor.Blocks blocks) earlyRelay.offered(from, blocks.offer());
         advance();
     }
 
@@ -204,6 +208,7 @@ public final class EpochExecutor {
             routingVersion = state.routingVersion();
             opened = null;
             staging.clear();
+            earlyRelay = new EarlyRelay(context, staging);
         }
         Run ending = run;
         if (ending == null) return false;
@@ -355,7 +360,9 @@ public final class EpochExecutor {
         growth = new RowGrowth(context, growth, updates.pendingBytes());
         EpochRun work = program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers());
         for (Replica replica : owned) if (replica.needsNewHead()) work.requireOutcome(replica.partition());
-        return new Run(context, open, program.rounds(), groups, cut, work, growth, replicator);
+        var begun = new Run(context, open, program.rounds(), groups, cut, work, growth, replicator);
+        earlyRelay.opened(begun.grid, open);
+        return begun;
     }
 
     private void ran(Run current, List<byte[]> output) {

@@ -50,19 +50,25 @@ public final class BlockSender {
             Outbox outbox = gathered.computeIfAbsent(relay, _ -> new Outbox());
             outbox.parcels.add(new ToExecutor.TaskParcel(origin, parcel));
             outbox.bytes += parcel.bytes();
-            if (outbox.bytes >= largeBytes) send(relay, gathered.remove(relay));
+            if (outbox.bytes >= largeBytes) send(relay, gathered.remove(relay), ToExecutor.Offer.NONE);
         });
     }
 
-    /** Call before any attempt is offered to an epoch. */
-    void flush() {
+    /** Call before any attempt is offered to an epoch. Every relay is told of the offer, so that it need not wait for the opening. */
+    void flush(ToExecutor.Offer offer) {
         followRoutingVersion();
-        gathered.forEach(this::send);
+        if (grid.hasSecondHop() && !offer.attempts().isEmpty()) {
+            int self = grid.placeOf(context.self().incarnation());
+            for (int column : grid.columnsAfter(self))
+                gathered.computeIfAbsent(grid.owners().get(grid.relay(self, column)), _ -> new Outbox());
+        }
+        gathered.forEach((relay, outbox) -> send(relay, outbox, grid.hasSecondHop() ? offer : ToExecutor.Offer.NONE));
         gathered.clear();
     }
 
     /** Has the owners drop the blocks of those attempts. They would keep them until the stream moves on, which it may never do. */
     void withdraw(List<Long> attempts) {
+        flush(ToExecutor.Offer.NONE);
         var message = new ToExecutor.Withdrawal(attempts);
         grid.owners().forEach(owner -> context.send(owner, TrafficClass.EPOCH, message));
     }
@@ -105,8 +111,8 @@ public final class BlockSender {
         }
     }
 
-    private void send(Peer relay, Outbox outbox) {
-        context.send(relay, TrafficClass.EPOCH, new ToExecutor.Blocks(outbox.parcels));
+    private void send(Peer relay, Outbox outbox, ToExecutor.Offer offer) {
+        context.send(relay, TrafficClass.EPOCH, new ToExecutor.Blocks(outbox.parcels, offer));
     }
 
     /** R2: what was routed for an earlier routing version is routed again. */

@@ -144,7 +144,7 @@ final class ReadTasks {
         }
     }
 
-    /** Call before a report, after {@link #flush}, with the clocks of its tick. */
+    /** Call before a report, with the clocks of its tick. */
     void checkTimes(Collection<Backlog> streams, List<WatermarkPosition> clocks) {
         if (started.stream().allMatch(attempt -> attempt.times.isEmpty())) return;
         var check = new TimeCheck(state, clocks, presentMillis());
@@ -184,8 +184,8 @@ final class ReadTasks {
     }
 
     /** Sends the small blocks that have waited for one another. Call before offering any attempt. */
-    void flush() {
-        blocks.flush();
+    void flush(ToExecutor.Offer offer) {
+        blocks.flush(offer);
     }
 
     /** Call after the streams have followed the state. */

@@ -191,13 +191,14 @@ final class Reporter {
 
     private void report(ToExecutor.Tick answered) {
         tick = null;
-        tasks.flush();
         tasks.checkTimes(streams, answered.clocks());
         long now = context.now();
         List<ToController.Range> ranges = new ArrayList<>();
         StreamQuotas next = answered.quotas().or(quotas);
         offer(false, next, ranges, now);
         offer(true, next, ranges, now);
+        tasks.flush(new ToExecutor.Offer(
+                answered.tick(), ranges.stream().map(ToController.Range::attempt).toList()));
         long oldest = now;
         List<ToController.Demand> demands = new ArrayList<>();
         for (Backlog stream : streams) {

@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,14 @@ public record Parcel(List<Block> blocks, List<Integer> direct) {
     /** To be filled before it is sent. */
     public static Parcel empty() {
         return new Parcel(new ArrayList<>(), new ArrayList<>(0));
+    }
+
+    /** Shares a sender's parcel out among the parcels for its owners, by their places. In those, its blocks get that index. */
+    public void deal(int index, Map<Integer, Parcel> byOwner) {
+        for (Block block : blocks)
+            byOwner.computeIfAbsent(block.index, _ -> empty()).blocks.add(new Block(index, block.records));
+        for (int owner : direct)
+            byOwner.computeIfAbsent(owner, _ -> empty()).direct.add(index);
     }
 
     public long bytes() {

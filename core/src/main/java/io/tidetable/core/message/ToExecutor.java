@@ -49,6 +49,7 @@ public sealed interface ToExecutor extends Message {
      * @param closing the tables that take no further updates until the next tick, because a deploy follows this epoch
      */
     record Open(
+            long tick,
             long version,
             CommittedEpoch epoch,
             List<AttemptId> manifest,
@@ -63,6 +64,7 @@ public sealed interface ToExecutor extends Message {
      */
     @Tag(0xed38)
     record Opening(
+            long tick,
             long version,
             CommittedEpoch epoch,
             byte[] manifest,
@@ -73,6 +75,7 @@ public sealed interface ToExecutor extends Message {
             implements Order {
         public static Opening of(Open open, List<Peer> owners, List<Decision.Consumed> input, ClusterState state) {
             return new Opening(
+                    open.tick,
                     open.version,
                     open.epoch,
                     PackedManifest.pack(open.manifest, owners),
@@ -83,7 +86,7 @@ public sealed interface ToExecutor extends Message {
         }
 
         public Open unpack(List<Peer> owners) {
-            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), time, shuffleBudget, closing);
+            return new Open(tick, version, epoch, PackedManifest.unpack(manifest, owners), time, shuffleBudget, closing);
         }
     }
 
@@ -111,7 +114,33 @@ public sealed interface ToExecutor extends Message {
 
     /** What read tasks made for the receiver's column. */
     @Tag(0xb9a6)
-    record Blocks(List<TaskParcel> parcels) implements Records {}
+    record Blocks(List<TaskParcel> parcels, Offer offer) implements Records {}
+
+    /** The attempts that the sender offers in its answer to that tick. The receiver has been sent their blocks. */
+    record Offer(long tick, List<Long> attempts) {
+        public static final Offer NONE = new Offer(0, List.of());
+    }
+
+    /**
+     * The receiver's blocks of some attempts that have been offered to that tick, whether or not they will be admitted.
+     *
+     * @param attempts as a {@link PackedManifest}. The parcel's indexes are places in it.
+     */
+    @Tag(0x46d1)
+    record RelayedEarly(long tick, byte[] attempts, Parcel parcel) implements Records {
+        /** For an owner that has no block from them. */
+        public static RelayedEarly of(long tick, List<AttemptId> attempts, List<Peer> owners) {
+            return new RelayedEarly(tick, PackedManifest.pack(attempts, owners), Parcel.empty());
+        }
+
+        public RelayedEarly with(Parcel blocks) {
+            return new RelayedEarly(tick, attempts, blocks);
+        }
+
+        public List<AttemptId> unpack(List<Peer> owners) {
+            return PackedManifest.unpack(attempts, owners);
+        }
+    }
 
     record TaskParcel(Origin origin, Parcel parcel) {}
 
@@ -134,7 +163,7 @@ public sealed interface ToExecutor extends Message {
     @Tag(0xfcba)
     record Shuffles(long epoch, int round, Parcel parcel) implements Records {}
 
-    /** The receiver's input to a round, from all tasks that the sender relays for. */
+    /** The receiver's input to a round, from all tasks that the sender relays for, and has not relayed early. */
     @Tag(0x46d0)
     record Relayed(long epoch, int round, Parcel parcel) implements Records {}
 }

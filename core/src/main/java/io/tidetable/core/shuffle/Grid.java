@@ -39,6 +39,10 @@ public final class Grid {
         return owners;
     }
 
+    public boolean hasSecondHop() {
+        return owners.size() > columns;
+    }
+
     int columnOf(int place) {
         return place % columns;
     }

@@ -1,5 +1,6 @@
 package io.tidetable.core.shuffle;
 
+import java.util.Objects;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToExecutor;
@@ -28,12 +29,17 @@ public final class RoundInput {
 
     private final Context context;
     private final Grid grid;
+    private final long tick;
     final long epoch;
     final int round;
     private final List<Task> tasks;
     private final int self;
     private final Queue<Integer> awaitedTasks = new ArrayDeque<>();
     private final BitSet awaitedRelays = new BitSet();
+    /** For each relay's place, how many of the first round's tasks it relays for. */
+    private final Map<Integer, Integer> taskCounts = new HashMap<>();
+    /** In the first round, the index of each attempt that has not been heard of early. */
+    private final Map<Staging.Key, Integer> unheard = new HashMap<>();
     private final Queue<Integer> awaitedLarge = new ArrayDeque<>();
     /** By the owner's place. */
     private final Map<Integer, Parcel> toPassOn = new HashMap<>();
@@ -49,7 +55,7 @@ public final class RoundInput {
         List<Task> tasks = open.manifest().stream()
                 .map(id -> new Task(id.reader(), new Staging.OfAttempt(id)))
                 .toList();
-        return new RoundInput(context, grid, epoch, 0, tasks);
+        return new RoundInput(context, grid, open.tick(), epoch, 0, tasks);
     }
 
     public int round() {
@@ -60,10 +66,11 @@ public final class RoundInput {
         List<Task> all = senders.stream()
                 .map(owner -> new Task(owner.incarnation(), new Staging.OfRound(owner.incarnation(), epoch, round + 1)))
                 .toList();
-        return new RoundInput(context, grid, epoch, round + 1, all);
+        return new RoundInput(context, grid, tick, epoch, round + 1, all);
     }
 
-    private RoundInput(Context context, Grid grid, long epoch, int round, List<Task> tasks) {
+    private RoundInput(Context context, Grid grid, long tick, long epoch, int round, List<Task> tasks) {
+        this.tick = tick;
         this.context = context;
         this.grid = grid;
         this.epoch = epoch;
@@ -76,6 +83,9 @@ public final class RoundInput {
             int relay = grid.relay(grid.placeOf(tasks.get(task).node), grid.columnOf(self));
             awaitedRelays.set(relay);
             if (relay == self) awaitedTasks.add(task);
+            if (round > 0) continue;
+            taskCounts.merge(relay, 1, Integer::sum);
+            unheard.put(tasks.get(task).key, task);
         }
     }
 
@@ -93,13 +103,13 @@ public final class RoundInput {
 
     private boolean relay(Staging staging) {
         if (passedOn) return true;
+        hearEarly(self, staging);
         for (; !awaitedTasks.isEmpty(); awaitedTasks.remove()) {
             int task = awaitedTasks.element();
             Parcel parcel = staging.takeToRelay(tasks.get(task).key);
+            if (round == 0 && !unheard.containsKey(tasks.get(task).key)) continue;
             if (parcel == null) return false;
-            for (Parcel.Block block : parcel.blocks())
-                parcelFor(block.index()).blocks().add(new Parcel.Block(task, block.records()));
-            for (int owner : parcel.direct()) parcelFor(owner).direct().add(task);
+            parcel.deal(task, toPassOn);
         }
         if (awaitedRelays.get(self)) {
             for (int owner : grid.column(grid.columnOf(self), self)) {
@@ -118,12 +128,33 @@ public final class RoundInput {
 
     private boolean hearRelays(Staging staging) {
         for (int relay; (relay = awaitedRelays.nextSetBit(0)) >= 0; ) {
+            // What a relay has sent early came before the rest, on the same link.
+            hearEarly(relay, staging);
+            if (!awaitedRelays.get(relay)) continue;
             long sender = grid.owners().get(relay).incarnation();
             Parcel parcel = staging.takeRelayed(new Staging.OfRound(sender, epoch, round));
             if (parcel == null) return false;
             unpack(relay, parcel);
         }
         return true;
+    }
+
+    /** R2: takes the admitted attempts among those relayed early. If they are all that the relay has to pass on, it sends no more. */
+    private void hearEarly(int relay, Staging staging) {
+        if (round > 0) return;
+        staging.takeRelayedEarly(grid.owners().get(relay).incarnation(), tick).ifPresent(early -> {
+            int[] taskOf = early.unpack(grid.owners()).stream()
+                    .mapToInt(attempt -> Objects.requireNonNullElse(unheard.remove(new Staging.OfAttempt(attempt)), -1))
+                    .toArray();
+            for (Parcel.Block block : early.parcel().blocks()) {
+                if (taskOf[block.index()] < 0) continue;
+                blocks[taskOf[block.index()]] = block.records();
+                if (relay != self) staging.count(epoch, round, block.records().length);
+            }
+            for (int index : early.parcel().direct()) if (taskOf[index] >= 0) awaitedLarge.add(taskOf[index]);
+            long admitted = Arrays.stream(taskOf).filter(task -> task >= 0).count();
+            if (admitted == taskCounts.getOrDefault(relay, 0)) awaitedRelays.clear(relay);
+        });
     }
 
     private boolean takeLarge(Staging staging) {

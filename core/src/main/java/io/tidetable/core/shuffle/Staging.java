@@ -1,5 +1,6 @@
 package io.tidetable.core.shuffle;
 
+import java.util.Optional;
 import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
@@ -27,6 +28,8 @@ public final class Staging {
     private final Map<Key, Staged<Parcel>> toRelay = new HashMap<>();
     private final Map<Key, Staged<Parcel>> relayed = new HashMap<>();
 
+    /** The newest from each relay, by its incarnation. */
+    private final Map<Long, ToExecutor.RelayedEarly> relayedEarly = new HashMap<>();
     /** The sizes of all blocks that have come or are held for the later rounds, by epoch and round. */
     private final Map<Round, Long> shuffled = new HashMap<>();
 
@@ -53,7 +56,7 @@ public final class Staging {
 
     private void count(Peer sender, ToExecutor.Records message) {
         switch (message) {
-            case ToExecutor.Block _, ToExecutor.Blocks _, ToExecutor.Withdrawal _ -> {}
+            case ToExecutor.Block _, ToExecutor.Blocks _, ToExecutor.Withdrawal _, ToExecutor.RelayedEarly _ -> {}
             case ToExecutor.Shuffle(long epoch, int round, byte[] records, List<Integer> held) -> {
                 count(
                         epoch,
@@ -69,7 +72,7 @@ public final class Staging {
         }
     }
 
-    private void count(long epoch, int round, long bytes) {
+    void count(long epoch, int round, long bytes) {
         shuffled.merge(new Round(epoch, round), bytes, Long::sum);
     }
 
@@ -83,6 +86,7 @@ public final class Staging {
                 for (ToExecutor.TaskParcel sent : blocks.parcels())
                     toRelay.put(key(from, sent.origin()), new Staged<>(sent.origin(), sent.parcel()));
             }
+            case ToExecutor.RelayedEarly early -> relayedEarly.put(from, early);
             case ToExecutor.Withdrawal(List<Long> attempts) -> {
                 for (long attempt : attempts) {
                     var key = new OfAttempt(new ToExecutor.AttemptId(from, attempt));
@@ -101,6 +105,16 @@ public final class Staging {
 
     byte @Nullable [] takeDirect(Key key) {
         return take(direct, key);
+    }
+
+    @Nullable
+    Parcel toRelay(Key key) {
+        Staged<Parcel> staged = toRelay.get(key);
+        return staged == null ? null : staged.content;
+    }
+
+    Optional<ToExecutor.RelayedEarly> takeRelayedEarly(long relay, long tick) {
+        return Optional.ofNullable(relayedEarly.remove(relay)).filter(early -> early.tick() == tick);
     }
 
     @Nullable
@@ -126,6 +140,7 @@ public final class Staging {
         direct.clear();
         toRelay.clear();
         relayed.clear();
+        relayedEarly.clear();
     }
 
     private static boolean overtaken(ToExecutor.@Nullable Origin origin, ClusterState state) {

@@ -62,6 +62,7 @@ class PackingTest {
     void aManifestNamesReadersThatOwnNothingToo() {
         List<Peer> owners = List.of(new Peer("a", 5, "a"), new Peer("b", -6, "b"));
         var open = new ToExecutor.Open(
+                -2,
                 3,
                 new CommittedEpoch(4, 5),
                 List.of(new ToExecutor.AttemptId(-6, 0), new ToExecutor.AttemptId(Long.MIN_VALUE, 1L << 40)),

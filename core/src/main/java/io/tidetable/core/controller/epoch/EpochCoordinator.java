@@ -211,7 +211,7 @@ public final class EpochCoordinator {
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
         passed(EpochStep.OPENING, epoch.epoch(), input.manifest().events());
         var message = ToExecutor.Opening.of(
-                input.open(epoch, admitted.plan(), time, lastUpdates.opening()),
+                input.open(tick, epoch, admitted.plan(), time, lastUpdates.opening()),
                 state.layout().owners(),
                 input.manifest().consumed(),
                 state);

@@ -1,0 +1,116 @@
+package io.tidetable.simulator;
+
+import io.tidetable.core.metadata.decision.StreamId;
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.message.Mail;
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Setup;
+import io.tidetable.simulator.world.Watcher;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Fifteen nodes under a steady load. It notes which deputies serve whom. */
+abstract class DeputiesScript extends Script {
+    static final int NODES = 15;
+
+    /** The members to which the controller has sent mail directly. */
+    final Set<Server> bypassed = new HashSet<>();
+
+    /** For each member, the versions that decisions have brought it to, in order of arrival. */
+    final Map<Server, List<Long>> versions = new HashMap<>();
+
+    private final Map<Server, List<Server>> deputies = new HashMap<>();
+
+    DeputiesScript(int intervalMillis, int deputiesAbove) {
+        super(Mode.FAULTS, withDeputies(setup(NODES, 2 * NODES, 2, false), intervalMillis, deputiesAbove));
+        world.watch(new Watcher() {
+            @Override
+            public void carried(Server from, Server to, Message message) {
+                if (message instanceof Mail.ToRow row) note(row);
+                if (message instanceof Mail.Down down
+                        && from.runs(down.route().controller())
+                        && down.route().deputies().isEmpty()) bypassed.add(to);
+            }
+
+            @Override
+            public void received(Server to, Message message) {
+                if (message instanceof ToMember.Decided decided)
+                    versions.computeIfAbsent(to, _ -> new ArrayList<>())
+                            .add(decided.proposal().baseVersion() + 1);
+            }
+        });
+    }
+
+    private void note(Mail.ToRow row) {
+        List<Server> two = row.route().deputies().stream()
+                .map(deputy -> world.serverAt(deputy.address()))
+                .toList();
+        row.addressees().forEach(each -> deputies.put(world.serverAt(each.member().address()), two));
+    }
+
+    void load() {
+        var stream = new StreamId(move(0).source(), move(0).stream());
+        world.timeline.every(100 * MILLI, () -> world.control
+                .leader()
+                .filter(Server::ready)
+                .ifPresent(controller -> ask(controller, move(state.stream(stream).next()))));
+        // A node's first seconds allow it a longer silence.
+        world.timeline.runFor(8 * SECOND);
+        bypassed.clear();
+        versions.clear();
+    }
+
+    /** Those that were last given mail for it. */
+    List<Server> deputiesOf(Server member) {
+        return deputies.getOrDefault(member, List.of());
+    }
+
+    List<Server> others(List<Server> excepted) {
+        return world.servers.stream()
+                .filter(server -> !excepted.contains(server))
+                .toList();
+    }
+
+    private static Setup withDeputies(Setup usual, int intervalMillis, int deputiesAbove) {
+        Tuning was = usual.tuning();
+        var tuning = new Tuning(
+                was.suspectAfter(),
+                was.stallAfter(),
+                was.updateLinger(),
+                was.exactBatches(),
+                was.rangeBytes(),
+                was.epochBytes(),
+                was.backlogBytes(),
+                was.pendingUpdateBytes(),
+                was.keyLifetime(),
+                was.readableEpochs(),
+                was.replayDebt(),
+                was.checkpointAge(),
+                was.lineageBytes(),
+                was.chunkBytes(),
+                was.bulkBytesPerSecond(),
+                was.followerSpread(),
+                deputiesAbove,
+                was.standbys(),
+                was.balance());
+        return new Setup(
+                usual.nodes(),
+                usual.seeds(),
+                usual.partitions(),
+                intervalMillis,
+                tuning,
+                usual.sizes(),
+                usual.blockBytes(),
+                usual.delays(),
+                usual.encoded());
+    }
+}
