@@ -1,16 +1,16 @@
 package io.tidetable.core;
 
-import io.tidetable.core.message.Mail;
-import io.tidetable.core.deputy.Deputy;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
 import io.tidetable.core.controller.placement.FailoverRehearsal;
+import io.tidetable.core.deputy.Deputy;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.message.ToMember;
@@ -23,7 +23,6 @@ import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;

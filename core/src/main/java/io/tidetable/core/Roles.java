@@ -1,6 +1,5 @@
 package io.tidetable.core;
 
-import io.tidetable.core.message.Mail;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Health;
@@ -8,6 +7,7 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.JobActivity;
+import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToDetour;
 import io.tidetable.core.message.ToExecutor;

@@ -1,21 +1,15 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.message.Mail;
-import io.tidetable.core.message.FromController;
 import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.FromController;
+import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToExecutor;
-import io.tidetable.core.message.ToMember;
-import io.tidetable.core.metadata.decision.Decision;
-import io.tidetable.core.metadata.decision.Proposal;
-import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.Wire;
 import io.tidetable.simulator.world.World;
 import java.io.PrintStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -44,7 +38,12 @@ final class TrafficMeter implements Watcher {
      * @param busyShares the share of the time that each machine spent on packets, least first
      */
     record Traffic(
-            Map<String, Count> byKind, double[] packets, Count controller, Count controlLog, List<Long> epochMillis, double[] busyShares) {
+            Map<String, Count> byKind,
+            double[] packets,
+            Count controller,
+            Count controlLog,
+            List<Long> epochMillis,
+            double[] busyShares) {
         double meanPackets() {
             return Arrays.stream(packets).average().orElseThrow();
         }
@@ -124,8 +123,8 @@ final class TrafficMeter implements Watcher {
                 .mapToDouble(nanos -> (double) nanos / Math.max(1, world.now() - takenNanos))
                 .toArray();
         takenNanos = world.now();
-        var traffic =
-                new Traffic(perNode, packets, controller.over(times), controlLog.over(times), phases.takeEpochMillis(), busyShares);
+        var traffic = new Traffic(
+                perNode, packets, controller.over(times), controlLog.over(times), phases.takeEpochMillis(), busyShares);
         byKind.clear();
         controller = controlLog = Count.NONE;
         return traffic;

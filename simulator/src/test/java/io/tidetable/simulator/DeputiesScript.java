@@ -1,6 +1,5 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.metadata.decision.StreamId;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
@@ -8,6 +7,7 @@ import io.tidetable.core.config.Tuning;
 import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToMember;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
 import io.tidetable.simulator.world.Watcher;
@@ -54,15 +54,19 @@ abstract class DeputiesScript extends Script {
         List<Server> two = row.route().deputies().stream()
                 .map(deputy -> world.serverAt(deputy.address()))
                 .toList();
-        row.addressees().forEach(each -> deputies.put(world.serverAt(each.member().address()), two));
+        row.addressees()
+                .forEach(each -> deputies.put(world.serverAt(each.member().address()), two));
     }
 
     void load() {
         var stream = new StreamId(move(0).source(), move(0).stream());
-        world.timeline.every(100 * MILLI, () -> world.control
-                .leader()
-                .filter(Server::ready)
-                .ifPresent(controller -> ask(controller, move(state.stream(stream).next()))));
+        world.timeline.every(
+                100 * MILLI,
+                () -> world.control
+                        .leader()
+                        .filter(Server::ready)
+                        .ifPresent(controller ->
+                                ask(controller, move(state.stream(stream).next()))));
         // A node's first seconds allow it a longer silence.
         world.timeline.runFor(8 * SECOND);
         bypassed.clear();

@@ -1,12 +1,12 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.spi.cluster.TrafficClass;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import java.util.HashSet;

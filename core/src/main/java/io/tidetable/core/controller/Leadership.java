@@ -1,12 +1,11 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.message.Mail;
-import io.tidetable.wire.codec.Format;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.input.SenderDirectory;
 import io.tidetable.core.controller.membership.Probation;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
@@ -14,6 +13,7 @@ import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.codec.Format;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

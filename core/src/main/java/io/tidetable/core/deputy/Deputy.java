@@ -93,6 +93,9 @@ public final class Deputy {
         if (!full.equals(bundle)) return;
         bundle = null;
         ports.links()
-                .send(full.controller, TrafficClass.PROMPT, new Envelope(full.format, 0, new Mail.FromRow(full.letters)));
+                .send(
+                        full.controller,
+                        TrafficClass.PROMPT,
+                        new Envelope(full.format, 0, new Mail.FromRow(full.letters)));
     }
 }

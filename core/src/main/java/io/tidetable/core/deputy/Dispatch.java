@@ -152,7 +152,9 @@ public final class Dispatch {
     }
 
     private List<Peer> deputiesOf(Row row) {
-        return row.deputies(turn, member -> state.isMember(member) && !state.nodes().fenced().contains(member.name()));
+        return row.deputies(
+                turn,
+                member -> state.isMember(member) && !state.nodes().fenced().contains(member.name()));
     }
 
     private Mail.Route route(List<Peer> deputies) {

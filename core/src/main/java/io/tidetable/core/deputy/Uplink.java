@@ -62,7 +62,9 @@ public final class Uplink {
         var letter = new Mail.Letter(self.incarnation(), to.route.takeovers(), to.sent++, message, to.inbox.taken());
         var up = new Mail.Up(controller, letter);
         // A forwarded request may hold a jar.
-        if (toldPlainly.remove(controller) || to.route.deputies().isEmpty() || message instanceof ToController.Forward) {
+        if (toldPlainly.remove(controller)
+                || to.route.deputies().isEmpty()
+                || message instanceof ToController.Forward) {
             send(controller, up);
             return;
         }

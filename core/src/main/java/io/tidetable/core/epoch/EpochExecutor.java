@@ -1,6 +1,5 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.shuffle.EarlyRelay;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.ingest.BlockSender;
 import io.tidetable.core.ingest.LargeBatch;
@@ -16,6 +15,7 @@ import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.core.replica.Replica;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.shuffle.BlockFetcher;
+import io.tidetable.core.shuffle.EarlyRelay;
 import io.tidetable.core.shuffle.Grid;
 import io.tidetable.core.shuffle.HeldBlocks;
 import io.tidetable.core.shuffle.RoundInput;

@@ -198,7 +198,8 @@ final class Reporter {
         offer(false, next, ranges, now);
         offer(true, next, ranges, now);
         tasks.flush(new ToExecutor.Offer(
-                answered.tick(), ranges.stream().map(ToController.Range::attempt).toList()));
+                answered.tick(),
+                ranges.stream().map(ToController.Range::attempt).toList()));
         long oldest = now;
         List<ToController.Demand> demands = new ArrayList<>();
         for (Backlog stream : streams) {

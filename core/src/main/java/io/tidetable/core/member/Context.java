@@ -1,8 +1,8 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.deputy.Uplink;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.config.Tuning;
+import io.tidetable.core.deputy.Uplink;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
@@ -15,7 +15,8 @@ import io.tidetable.core.spi.engine.Workers;
 import java.time.Duration;
 
 /** What all roles of one incarnation share. */
-public record Context(NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits, Uplink uplink) {
+public record Context(
+        NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits, Uplink uplink) {
     public Context(NodeConfig config, Ports ports, ClusterState state) {
         this(
                 config,

@@ -117,8 +117,9 @@ public final class Membership {
     }
 
     public void received(Peer from, ToMember.State newer) {
-        Optional<byte[]> snapshot =
-                arriving.computeIfAbsent(new Image(from, newer.version()), _ -> new SnapshotPart.Joiner()).add(newer.part());
+        Optional<byte[]> snapshot = arriving.computeIfAbsent(
+                        new Image(from, newer.version()), _ -> new SnapshotPart.Joiner())
+                .add(newer.part());
         if (snapshot.isEmpty()) return;
         arriving.remove(new Image(from, newer.version()));
         askedForState = null;

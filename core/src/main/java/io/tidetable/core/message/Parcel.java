@@ -1,8 +1,8 @@
 package io.tidetable.core.message;
 
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Small blocks that travel together. To a relay go the blocks of one sender, indexed by their owners' places. From a relay

@@ -86,7 +86,8 @@ public sealed interface ToExecutor extends Message {
         }
 
         public Open unpack(List<Peer> owners) {
-            return new Open(tick, version, epoch, PackedManifest.unpack(manifest, owners), time, shuffleBudget, closing);
+            return new Open(
+                    tick, version, epoch, PackedManifest.unpack(manifest, owners), time, shuffleBudget, closing);
         }
     }
 

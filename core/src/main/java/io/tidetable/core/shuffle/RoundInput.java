@@ -1,6 +1,5 @@
 package io.tidetable.core.shuffle;
 
-import java.util.Objects;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToExecutor;
@@ -12,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 
@@ -40,6 +40,7 @@ public final class RoundInput {
     private final Map<Integer, Integer> taskCounts = new HashMap<>();
     /** In the first round, the index of each attempt that has not been heard of early. */
     private final Map<Staging.Key, Integer> unheard = new HashMap<>();
+
     private final Queue<Integer> awaitedLarge = new ArrayDeque<>();
     /** By the owner's place. */
     private final Map<Integer, Parcel> toPassOn = new HashMap<>();

@@ -1,6 +1,5 @@
 package io.tidetable.core.shuffle;
 
-import java.util.Optional;
 import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Blocks that have arrived in this routing version, and wait for their round. */

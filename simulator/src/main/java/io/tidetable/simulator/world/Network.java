@@ -1,9 +1,9 @@
 package io.tidetable.simulator.world;
 
+import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.core.message.Envelope;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.time.Timeline;
 import java.util.HashMap;
@@ -145,7 +145,8 @@ public final class Network {
                     for (int place : addressee.items())
                         show(from, addressee.member(), row.items().get(place).message());
             }
-            case Mail.Down down when from.name.equals(down.route().controller().name()) ->
+            case Mail.Down down
+            when from.name.equals(down.route().controller().name()) ->
                 down.items().forEach(item -> world.watchers.forEach(watcher -> watcher.sent(from, to, item.message())));
             case Mail.Up up -> show(from, up.controller(), up.letter().message());
             case Mail.Down _, Mail.FromRow _ -> {}

@@ -1,19 +1,16 @@
 package io.tidetable.core.controller.context;
 
-import io.tidetable.core.deputy.Dispatch;
-import io.tidetable.core.message.FromController;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.config.Tuning;
+import io.tidetable.core.deputy.Dispatch;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.message.FromController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.core.spi.cluster.TrafficClass;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

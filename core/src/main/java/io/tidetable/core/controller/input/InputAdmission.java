@@ -128,10 +128,12 @@ public final class InputAdmission {
                 range.stream().freesMemory(state.job().catalog()) || FeedGate.shrinksCopy(range.stream(), state));
     }
 
-    public ToExecutor.Open open(long tick, CommittedEpoch epoch, ShuffleBudgets.Plan plan, EpochTime time, List<Integer> closing) {
+    public ToExecutor.Open open(
+            long tick, CommittedEpoch epoch, ShuffleBudgets.Plan plan, EpochTime time, List<Integer> closing) {
         var news = new TimeNews(
                 behind.holds(), finished, time.followsUnmeasuredStop(), time.timersMillis(epoch.timeMillis()));
-        return new ToExecutor.Open(tick, state.version(), epoch, manifest.attempts(), news, plan.shuffleBudget(), closing);
+        return new ToExecutor.Open(
+                tick, state.version(), epoch, manifest.attempts(), news, plan.shuffleBudget(), closing);
     }
 
     /** That of the last tick that was answered. */
