@@ -1,5 +1,12 @@
 package io.tidetable.simulator;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.List;
+import java.util.ArrayList;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.simulator.job.Ledger;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,7 +56,63 @@ class EarlyRelayTest extends Script {
         assertThat(relayedLate).isEmpty();
     }
 
-    /** Producers come and go, and resend through other nodes. So relays guess wrong, and pass on attempts that are not admitted. */
+    /** All nodes offer the same offset, each with an event for an account of its own. */
+    @Test
+    void onlyTheAdmittedAttemptIsFolded() {
+        serve();
+        Map<Server, List<List<Reply>>> replies = new HashMap<>();
+        for (Server reader : world.servers) world.network.delay(reader, leader(), TrafficClass.PROMPT, 5 * MILLI);
+        for (; offset < 10; offset++) {
+            for (Server reader : world.servers) 
+                replies.computeIfAbsent(reader, _ -> new ArrayList<>()).add(ask(reader, batchOf(reader, "s", offset)));
+            world.timeline.runFor(SECOND);
+        }
+
+        assertThat(relayedEarly).isPositive();
+        for (Server reader : world.servers) {
+            long taken = replies.get(reader).stream()
+                    .filter(answer -> answer.getFirst() instanceof Reply.Committed)
+                    .count();
+            assertThat(eventsOf(reader)).isEqualTo(taken);
+        }
+    }
+
+    @Test
+    void aReaderThatNoRelayHasExpectedIsFoldedToo() {
+        serve();
+        Server steady = follower();
+        world.network.delay(steady, leader(), TrafficClass.PROMPT, 5 * MILLI);
+        world.timeline.every(50 * MILLI, () -> ask(steady, move(offset++)));
+        for (Server reader : world.servers) {
+            world.timeline.runFor(SECOND);
+            delayBlocks(reader, 20 * MILLI);
+
+            assertThat(answer(reader, batchOf(reader, reader.name, 0))).isInstanceOf(Reply.Committed.class);
+
+            assertThat(eventsOf(reader)).isOne();
+            delayBlocks(reader, 0);
+        }
+    }
+
+    private void delayBlocks(Server reader, long nanos) {
+        for (Server relay : world.servers) world.network.delay(reader, relay, TrafficClass.EPOCH, nanos);
+    }
+
+    private Request.Produce batchOf(Server reader, String stream, long at) {
+        byte[] event = Ledger.event(stream + at, accountOf(reader), new Ledger.Key(Ledger.TARGETS, "t"), 2);
+        return new Request.Produce(0, 0, move(0).source(), stream, at, at + 1, 1, event);
+    }
+
+    private long eventsOf(Server reader) {
+        byte[] row = ((Reply.Row) read(accountOf(reader), state.committed())).row();
+        return Ledger.row(row, 0, row.length)[Ledger.COUNT];
+    }
+
+    private static Ledger.Key accountOf(Server reader) {
+        return new Ledger.Key(Ledger.ACCOUNTS, "a" + reader.index);
+    }
+
+    /** Producers come and go, and resend through other nodes, so relays guess wrong. */
     @Test
     void everyEventIsFoldedOnceWhateverTheRelaysGuess() {
         work();
