@@ -1,12 +1,5 @@
 package io.tidetable.simulator;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.List;
-import java.util.ArrayList;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
-import io.tidetable.simulator.job.Ledger;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,9 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +63,7 @@ class EarlyRelayTest extends Script {
         Map<Server, List<List<Reply>>> replies = new HashMap<>();
         for (Server reader : world.servers) world.network.delay(reader, leader(), TrafficClass.PROMPT, 5 * MILLI);
         for (; offset < 10; offset++) {
-            for (Server reader : world.servers) 
+            for (Server reader : world.servers)
                 replies.computeIfAbsent(reader, _ -> new ArrayList<>()).add(ask(reader, batchOf(reader, "s", offset)));
             world.timeline.runFor(SECOND);
         }

@@ -37,8 +37,10 @@ class DeputiesUnderLoadTest {
     @Timeout(value = 10, unit = TimeUnit.MINUTES)
     void nineNodesWithDeputiesLoseNothingWithTheControllerAndAnotherNode(@TempDir Path dir) throws Exception {
         try (ScratchCluster scratch = new ScratchCluster(dir, Optional.empty())) {
-            LocalCluster cluster = scratch.start(
-                    LocalCluster.Options.DEFAULTS.withNodes(9).with("partitions", 36).with("deputies-above", 4));
+            LocalCluster cluster = scratch.start(LocalCluster.Options.DEFAULTS
+                    .withNodes(9)
+                    .with("partitions", 36)
+                    .with("deputies-above", 4));
 
             Report report = new Bench(cluster.clientOptions(), PLAN, Share.ONLY, _ -> {})
                     .preload()
