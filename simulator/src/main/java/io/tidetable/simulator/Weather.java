@@ -27,7 +27,6 @@ import java.util.regex.Pattern;
  * what users see, and then judges the history as a seed's. Its steps take about as long as those of real processes.
  */
 final class Weather {
-    private static final int PRODUCERS = 8;
     private static final long CALM_NANOS = 5 * SECOND;
 
     private final Climate climate;
@@ -79,7 +78,7 @@ final class Weather {
         world.servers.forEach(Server::start);
         trial.awaitWhole();
         trial.clients.setMoveNanos(climate.moveMillis() * MILLI);
-        trial.clients.startProducers(PRODUCERS, climate.plainSenders());
+        trial.clients.startProducers(climate.producers(), climate.plainSenders());
         HostCosts.charge(world, climate);
         world.timeline.runFor(CALM_NANOS);
     }

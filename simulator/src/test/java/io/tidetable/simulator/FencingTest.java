@@ -237,9 +237,10 @@ class FencingTest extends SettlingScript {
         world.servers.forEach(server -> server.handicaps.workSlowdown = 1);
     }
 
-    @Test
-    void aDiskThatIsTooSlowForUpdatesIsFencedWithinTenSeconds() {
-        node.handicaps.diskDelayNanos = 50 * MILLI;
+    @ParameterizedTest
+    @ValueSource(ints = {21, 50})
+    void aDiskThatIsTooSlowForUpdatesIsFencedWithinTenSeconds(int millis) {
+        node.handicaps.diskDelayNanos = millis * MILLI;
         within(9, () -> places() == 0 && state.layout().settled());
         node.handicaps.diskDelayNanos = 0;
     }

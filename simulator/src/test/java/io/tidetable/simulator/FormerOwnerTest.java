@@ -156,9 +156,19 @@ class FormerOwnerTest extends AccountScript {
         Objects.requireNonNull(former.incarnation()).node().read(batch);
         assertThat(batch.replyEnd(0)).as("the end of an answer in a batch").isZero();
         List<Reply> replies = askAs(former, SERVICE, own);
-        within(5, () -> !replies.isEmpty());
+        long stamp = tries.stream()
+                .flatMap(List::stream)
+                .mapToLong(reply -> reply instanceof Reply.Saved saved ? saved.stamp() : 0)
+                .max()
+                .orElseThrow();
+        List<Reply> plain = ask(former, read);
+        List<Reply> withToken =
+                ask(former, new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), stamp, false, 0));
+        within(5, () -> !replies.isEmpty() && !withToken.isEmpty());
 
         assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
+        assertThat(withToken).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
+        assertThat(plain).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && row.epoch() >= stamp);
         // P6: any node may give a plain read an unmarked row that lacks the update, but only for two intervals.
         world.timeline.runFor(savedNanos + 2 * state.intervalNanos() - world.now());
         assertThat(ask(former, read))

@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -112,22 +114,24 @@ class RevealTest extends AccountScript {
         assertOnlyThePoolGets(stamp, owner(partition(ACCOUNT)), plain(ACCOUNT));
     }
 
-    @Test
-    void aNodeThatPausesInTheMidstOfACommitPutsTheRevealOff() {
+    /** One node is waited for only while it has a witness, and two for as long as they have read leases. */
+    @ParameterizedTest
+    @CsvSource({"1, 150", "2, 250"})
+    void nodesThatPauseInTheMidstOfACommitPutTheRevealOff(int nodes, int pauseMillis) {
         long before = state.committed();
-        Server paused = world.servers.stream()
+        List<Server> paused = world.servers.stream()
                 .filter(server -> !server.equals(leader()) && !server.equals(owner(partition(OTHER))))
-                .findFirst()
-                .orElseThrow();
+                .limit(nodes)
+                .toList();
         produce(leader(), move(events++));
         within(2, () -> state.committed() > before);
-        paused.setPaused(true);
+        paused.forEach(server -> server.setPaused(true));
 
-        for (int millis = 0; millis < 150; millis++) {
+        for (int millis = 0; millis < pauseMillis; millis++) {
             assertThat(epochOf(pooled(OTHER))).isEqualTo(before);
             world.timeline.runFor(MILLI);
         }
-        paused.setPaused(false);
+        paused.forEach(server -> server.setPaused(false));
         world.timeline.runFor(
                 ((Reply.AtEpoch) answer(leader(), new Request.AwaitEpoch(0, before + 1, 2000))).revealedInNanos());
         assertThat(epochOf(pooled(OTHER))).isGreaterThan(before);
@@ -145,11 +149,7 @@ class RevealTest extends AccountScript {
         within(2, () -> state.committed() > before);
         paused.setPaused(true);
 
-        for (int millis = 0; millis < 400; millis++) {
-            if (epochOf(pooled(OTHER)) > before) assertThat(told).isNotEmpty();
-            world.timeline.runFor(MILLI);
-        }
-        assertThat(epochOf(pooled(OTHER))).isGreaterThan(before);
+        assertNoReadWaitsForTheEpochAfter(before, told, 400);
     }
 
     @Test
@@ -168,14 +168,8 @@ class RevealTest extends AccountScript {
     /** With a second node lost, that epoch cannot spread before their read leases have ended. */
     @Test
     void aNewControllerHidesItsFirstEpochWhileTheEpochBeforeIsFresh() {
-        Server owner = owner(partition(OTHER));
-        while (world.control.leader().orElse(owner).equals(owner)) {
-            world.control.depose();
-            world.timeline.runFor(3 * SECOND);
-        }
-        answer(owner, move(events++));
+        Server owner = leadWithout(owner(partition(OTHER)));
         long before = state.committed();
-        answer(owner, new Request.AwaitEpoch(0, before, 2000));
         world.servers.stream()
                 .filter(server -> !server.equals(leader()) && !server.equals(owner))
                 .findFirst()
@@ -191,6 +185,44 @@ class RevealTest extends AccountScript {
             assertThat(epochOf(pooled(OTHER))).isEqualTo(before);
             world.timeline.runFor(MILLI);
         }
+    }
+
+    @Test
+    void theDeathOfTheControllerAloneHoldsUpNoRead() {
+        Server owner = leadWithout(owner(partition(OTHER)));
+        long before = state.committed();
+        List<Reply> told = ask(owner, new Request.AwaitEpoch(0, before + 1, 2000, true));
+        leader().kill();
+        produce(owner, move(events++));
+        within(1, () -> state.committed() > before);
+        untilSent(ToController.Follows.class, () -> {});
+        Objects.requireNonNull(leader().incarnation()).holdUp(30 * MILLI);
+
+        assertNoReadWaitsForTheEpochAfter(before, told, 400);
+    }
+
+    /** Has another node than that one lead, and an epoch spread under it. */
+    private Server leadWithout(Server owner) {
+        while (world.control.leader().orElse(owner).equals(owner)) {
+            world.control.depose();
+            world.timeline.runFor(3 * SECOND);
+        }
+        answer(owner, move(events++));
+        answer(owner, new Request.AwaitEpoch(0, state.committed(), 2000));
+        return owner;
+    }
+
+    /** Each read is answered at once, and gets the new epoch only when a port may show it. By the end it does. */
+    private void assertNoReadWaitsForTheEpochAfter(long before, List<Reply> told, int millis) {
+        long shownNanos = Long.MAX_VALUE;
+        for (int step = 0; step < millis; step++) {
+            if (shownNanos == Long.MAX_VALUE && !told.isEmpty())
+                shownNanos = world.now() + ((Reply.AtEpoch) told.getFirst()).revealedInNanos();
+            // The two clocks are a round trip apart.
+            if (epochOf(pooled(OTHER)) > before) assertThat(shownNanos).isLessThan(world.now() + 3 * MILLI);
+            world.timeline.runFor(MILLI);
+        }
+        assertThat(epochOf(pooled(OTHER))).isGreaterThan(before);
     }
 
     private void assertOnlyThePoolGets(long stamp, Server server, Request.Read read) {

@@ -41,10 +41,11 @@ class WeatherTest {
 
     @Test
     void aStarvedNodeMakesABusyClusterLate() {
-        double calm = measure(Kind.CALM, "work=80").service().stalePercent();
+        Report calm = measure(Kind.CALM, "work=80");
+        Report starved = measure(Kind.STARVED_NODE, "work=80");
 
-        assertThat(measure(Kind.STARVED_NODE, "work=80").service().stalePercent())
-                .isGreaterThan(calm);
+        assertThat(starved.service().stalePercent()).isGreaterThan(calm.service().stalePercent());
+        assertThat(starved.cluster().longestGapNanos()).isGreaterThan(calm.cluster().longestGapNanos());
     }
 
     @Test
@@ -55,17 +56,16 @@ class WeatherTest {
     }
 
     @Test
-    void costlyRecordsAndSlowSendersMakeKillsWorse() {
-        double free = staleUnderKills("record=0");
-
-        assertThat(staleUnderKills("record=1000")).isGreaterThan(free);
-        assertThat(staleUnderKills("move=1500")).isGreaterThan(free);
+    void costlyRecordsAndSlowSendersMakeAKillWorse() {
+        assertThat(staleAfterOneKill("record=0")).isZero();
+        assertThat(staleAfterOneKill("record=1000")).isPositive();
+        assertThat(staleAfterOneKill("move=1500")).isPositive();
     }
 
-    /** Eight kills, since a kill may hit a node that has no producer, and producers gather on the nodes that are spared. */
-    private static double staleUnderKills(String setting) {
-        Climate climate = Climate.of(List.of("partitions=2", "record=0", setting));
-        return Weather.measure(5, 26, Kind.QUICK_KILLS, climate).service().stalePercent();
+    /** With so many producers, whichever node is killed has one. */
+    private static double staleAfterOneKill(String setting) {
+        Climate climate = Climate.of(List.of("partitions=2", "producers=40", setting));
+        return Weather.measure(5, 4, Kind.KILLS, climate).service().stalePercent();
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * itself. The controller judges the figures of all nodes together. See journal/judging-by-harm.md.
  */
 public final class Waits {
-    /** An update is to be answered within this time, so only the rest of a wait does harm. */
+    /** An update is to be answered within this time. A shorter wait does no harm, and a longer one counts in full. */
     private static final long FREE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** A smaller mean is not worth a mention. */
@@ -35,7 +35,7 @@ public final class Waits {
     private long slotEndNanos;
     private int slot;
 
-    Waits(Tuning tuning, long now) {
+    public Waits(Tuning tuning, long now) {
         slotNanos = Math.max(1, tuning.roundNanos() / SLOTS);
         slotEndNanos = now + slotNanos;
     }
@@ -45,7 +45,7 @@ public final class Waits {
         slide(now);
         Tally tally = tallies.computeIfAbsent(by, _ -> new Tally());
         tally.answers[slot]++;
-        tally.lateNanos[slot] += Math.max(0, now - askedNanos - FREE_NANOS);
+        if (now - askedNanos > FREE_NANOS) tally.lateNanos[slot] += now - askedNanos;
     }
 
     /**
@@ -70,7 +70,7 @@ public final class Waits {
         return tally == null ? 0 : sum(tally.answers);
     }
 
-    ToController.Waited report(long heldUpNanos, long now) {
+    public ToController.Waited report(long heldUpNanos, long now) {
         slide(now);
         tallies.values().removeIf(tally -> sum(tally.answers) == 0);
         List<ToController.Stall> late = new ArrayList<>(0);

@@ -17,8 +17,8 @@ class WaitsTest {
     private final Waits waits = new Waits(Tuning.DEFAULTS, 0);
 
     @ParameterizedTest
-    @CsvSource({"20, 0", "27, 7", "29, 9"})
-    void onlyTheTimeBeyondTwentyMillisecondsCounts(long millis, long late) {
+    @CsvSource({"20, 0", "21, 21", "27, 27", "29, 29"})
+    void anAnswerCountsInFullIfItTakesOverTwentyMilliseconds(long millis, long late) {
         for (long at = 100; at < 900; at++) waits.answered(peer, (at - millis) * MILLI, at * MILLI);
 
         assertThat(lateMillis(900)).isEqualTo(late);
@@ -28,7 +28,7 @@ class WaitsTest {
     void aWaitIsForgottenAfterACheckPeriod() {
         waits.answered(peer, 0, 420 * MILLI);
 
-        assertThat(lateMillis(1300)).isEqualTo(200);
+        assertThat(lateMillis(1300)).isEqualTo(210);
         assertThat(lateMillis(1500)).isZero();
     }
 

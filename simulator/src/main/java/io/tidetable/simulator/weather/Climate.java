@@ -11,6 +11,7 @@ import java.util.Objects;
  * @param recordMillis for how long, on average, a failover's record holds each protocol thread; real nodes took 30 to 175 ms
  * @param stallPercent the share of time for which each host stalls, 30 to 50 ms at a time; 4 is a quiet fleet, and 12 a noisy one
  * @param moveMillis how much longer a producer takes to move to another node
+ * @param producers how many producers give progress reports
  * @param plainSenders how many producers give no progress reports, beside those that do
  * @param workMillis the typical time of a worker's task, which sets how busy the cluster is
  */
@@ -20,6 +21,7 @@ public record Climate(
         int recordMillis,
         int stallPercent,
         int moveMillis,
+        int producers,
         int plainSenders,
         int workMillis) {
 
@@ -38,6 +40,7 @@ public record Climate(
                 Objects.requireNonNullElse(given.remove("record"), 80),
                 Objects.requireNonNullElse(given.remove("stalls"), 0),
                 Objects.requireNonNullElse(given.remove("move"), 0),
+                Objects.requireNonNullElse(given.remove("producers"), 8),
                 Objects.requireNonNullElse(given.remove("plain"), 0),
                 Objects.requireNonNullElse(given.remove("work"), 8));
         if (!given.isEmpty()) throw new IllegalArgumentException("there is no setting " + given.keySet());

@@ -26,7 +26,7 @@ public enum HealthSignal {
     /** Its own share of the last epoch's time; see {@link TaskTimes}. */
     TASKS("its tasks are late", false);
 
-    /** Every answer is then somewhat late, or one in twenty has waited for a lost packet. */
+    /** Two answers in five then miss the limit for an update, or one in twenty-five has waited for a lost packet. */
     private static final long LATE_ANSWERS_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     /** Pauses count once they take this share of a node's time, which is enough to show in a 99th percentile. */
@@ -37,7 +37,7 @@ public enum HealthSignal {
     /** Among disks that are all slow, a single sync can take over ten times as long as most. */
     private static final int DISK_MARGIN = 16;
 
-    /** Only the late part of an answer's time is measured, which differs far more between like machines than the whole does. */
+    /** Only late answers are measured, and their share differs far more between like machines than the mean time does. */
     private static final int ANSWERS_MARGIN = 8;
 
     final String reason;

@@ -76,8 +76,10 @@ final class RevealTimes {
         newest = new Moment();
         if (!poolsRead) return;
         poolsRead = false;
+        // A controller that has just taken over is busy, and has timed few commits.
+        boolean isNew = context.sinceNanos() < context.state().intervalNanos();
         // The news that the epoch has spread takes the same way as the commit did.
-        long delayNanos = heldUp ? longestDelayNanos() : 2 * spreadTimes.greatestNanos(context.now());
+        long delayNanos = heldUp || isNew ? longestDelayNanos() : 2 * spreadTimes.greatestNanos(context.now());
         newest.putOff(delayNanos, freshness.freshUntilNanos());
     }
 
