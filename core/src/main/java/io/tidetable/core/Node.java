@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import io.tidetable.core.member.Pulses;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
@@ -43,6 +44,7 @@ public final class Node {
     private final Lease lease;
     private final DiskProbe disk;
     private final Membership membership;
+    private final Pulses pulses;
     private final Forwarder forwarder;
     private final Leadership leadership;
     private final Deputy deputy;
@@ -58,6 +60,7 @@ public final class Node {
         lease = new Lease(context);
         disk = new DiskProbe(context);
         membership = new Membership(context, lease, disk, this::stateChanged);
+        pulses = new Pulses(context);
         forwarder = new Forwarder(context, lease, membership);
         leadership = new Leadership(config, ports, lease);
         deputy = new Deputy(ports);
@@ -89,7 +92,7 @@ public final class Node {
         leadership.reviewMembers();
     }
 
-    /** On the protocol thread. */
+    /** On the protocol thread, except for a pulse. */
     public void receive(Peer from, Envelope envelope) {
         Roles member = roles;
         switch (envelope.message()) {
@@ -130,7 +133,12 @@ public final class Node {
             case ToMember.Decided decided -> membership.decided(from, decided);
             case ToMember.State state -> membership.received(from, state);
             case ToMember.SenderCopy copy -> leadership.keep(copy);
-            case ToMember.Hiccups hiccups -> leadership.keep(hiccups);
+            case ToMember.Hiccups hiccups -> {
+                leadership.keep(hiccups);
+                pulses.setAlert(hiccups.alert());
+            }
+            case ToMember.Pulse _ -> pulses.echo(from);
+            case ToMember.PulseEcho _ -> pulses.echoed(from);
             case ToMember.ProbationCopy copy -> leadership.keep(copy);
             case ToMember.Answer(long ticket, Reply reply) -> forwarder.answered(ticket, reply);
             case ToMember.Removed removed -> {
@@ -160,6 +168,7 @@ public final class Node {
         if (member == null) member = new Roles(context, lease, disk, membership);
         member.reconcile();
         roles = member;
+        pulses.follow();
         drivesErasures = context.self().equals(context.state().controller())
                 && (context.state().purges().pending().findAny().isPresent() || hasAwaitingErasure());
         outline = ClusterOutline.of(context.state(), context.self());

@@ -158,7 +158,8 @@ final class Roles {
                 health.vitals(
                         Math.max(rows.replicator.diskWaitNanos(), log.copies.diskWaitNanos()),
                         toldOfJobProblem,
-                        rows.replicas.rowBudget()),
+                        rows.replicas.rowBudget(),
+                        rows.replicas.standbyCount().unbuilt()),
                 rows.replicas.warm(),
                 membership.joining(),
                 membership.retiring(),

@@ -15,14 +15,15 @@ final class UpkeepRole implements Role {
 
     UpkeepRole(Context context, ReplicaRole rows, UpdateRole log) {
         replicator = rows.replicator;
-        catchUp = new CatchUp(context, replicator, rows.replicas::isLevel);
         scrub = new Scrub(context, rows.audit, log.copies::snapshot, rows.replicas::loadsAreAwaited);
+        catchUp = new CatchUp(context, replicator, rows.replicas::hasRows, rows.replicas::isLevel);
         purge = new DiskPurge(context, replicator, log.copies::purge);
     }
 
     @Override
     public void reconcile() {
         replicator.reconcile();
+        catchUp.reconcile();
     }
 
     @Override

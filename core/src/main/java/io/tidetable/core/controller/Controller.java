@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.controller.health.LoneSilence;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.admin.AdminService;
 import io.tidetable.core.controller.admin.Candidate;
@@ -61,6 +62,7 @@ final class Controller {
     private final MissingSenders missing;
     private final Freshness freshness;
     private final Leases leases;
+    private final LoneSilence lone;
     private final Fencing fencing;
     private final Admissions admissions;
     private final EpochCoordinator coordinator;
@@ -95,7 +97,8 @@ final class Controller {
         missing = new MissingSenders(context, senders);
         freshness = new Freshness(context, missing, inheritedFreshNanos);
         leases = new Leases(context, tracker, freshness);
-        fencing = new Fencing(context, tracker, detector, probation);
+        lone = new LoneSilence(context, tracker, detector, freshness::inputMovesAtOnce);
+        fencing = new Fencing(context, tracker, detector, lone, probation);
         admissions = new Admissions(context, tracker, fencing);
         resignation = new Resignation(context, tracker);
         tasks = new TaskTimes(context, detector);
@@ -111,7 +114,7 @@ final class Controller {
         damaged = new DamagedCopies(state);
         unloaded = new UnloadedPartitions(context, tracker);
         statusReporter = new StatusReporter(context, tracker, freshness);
-        outage = new Outage(context);
+        outage = new Outage(context, lone::failedOver);
     }
 
     private boolean mayStart(int members) {
@@ -229,6 +232,10 @@ final class Controller {
         switch (message) {
             case ToController.Join _ -> {}
             case ToController.Follows follows -> leases.follows(from, follows);
+            case ToController.Silent silent -> {
+                lone.heard(from, silent);
+                admissions.review();
+            }
             case ToController.PoolsRead _ -> leases.poolsRead();
             case ToController.Senders senders -> missing.heard(from, senders);
             case ToController.WantState _ -> image().forEach(part -> context.send(from, part));

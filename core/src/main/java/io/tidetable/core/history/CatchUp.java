@@ -1,5 +1,7 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
@@ -25,12 +27,16 @@ public final class CatchUp {
     private static final int MAX_PARTITIONS = 64;
 
     /** Each look walks a partition's history, on the protocol thread. So a beat walks about this many chunks at most. */
-    private static final int CHUNKS_PER_BEAT = 1 << 14;
+    private static final int CHUNKS_PER_BEAT = 1 << 18;
+
+    /** After a fence, this node asks for all its places at once if it is ready for them within so many intervals. */
+    private static final int SETTLING_INTERVALS = 2;
 
     private final Context context;
     private final ClusterState state;
     private final HistoryReplicator replicator;
     private final IntPredicate level;
+    private final IntPredicate hasRows;
     private final BitSet fetching = new BitSet();
     private final BitSet whole = new BitSet();
     private final BitSet claims = new BitSet();
@@ -38,15 +44,29 @@ public final class CatchUp {
     private int turn;
     private long paidUntilNanos;
     private long reportedNanos;
+    private long fencedNanos;
+    private boolean wasFenced;
 
-    /** @param level whether this node has a partition's rows in memory, and could take over */
-    public CatchUp(Context context, HistoryReplicator replicator, IntPredicate level) {
+    /**
+     * @param hasRows whether this node has a partition's rows in memory
+     * @param level whether it could also take over
+     */
+    public CatchUp(Context context, HistoryReplicator replicator, IntPredicate hasRows, IntPredicate level) {
+        this.hasRows = hasRows;
         this.context = context;
         this.state = context.state();
         this.replicator = replicator;
         this.level = level;
         paidUntilNanos = context.now();
         reportedNanos = context.now();
+        fencedNanos = Lease.never(context.now());
+    }
+
+    /** Call after each change of the state. The end of a fence does not wait for the next beat. */
+    public void reconcile() {
+        boolean fenced = state.nodes().fenced().contains(context.self().name());
+        if (fenced || wasFenced) beat();
+        wasFenced = fenced;
     }
 
     /** Call several times a second. */
@@ -56,8 +76,11 @@ public final class CatchUp {
         // it is well.
         if (state.nodes().fenced().contains(context.self().name())) {
             whole.clear();
+            fencedNanos = context.now();
             return;
         }
+        // What a fenced node lacks is mostly on its way, and it has rows that are about to be level.
+        boolean settling = context.now() - fencedNanos < SETTLING_INTERVALS * state.intervalNanos();
         BitSet claimed = claimed();
         whole.and(claimed);
         claimed.andNot(whole);
@@ -66,14 +89,16 @@ public final class CatchUp {
                 chunks < CHUNKS_PER_BEAT && !claimed.isEmpty() && fetching.cardinality() < MAX_PARTITIONS; ) {
             turn = claimed.nextSetBit(turn + 1) >= 0 ? claimed.nextSetBit(turn + 1) : claimed.nextSetBit(0);
             claimed.clear(turn);
-            chunks += replicator.own(turn).size();
-            if (replicator.holdsWhole(turn)) whole.set(turn);
-            else begin(turn);
+            List<ChunkStore.Held> held = context.ports().chunks().inventory(turn);
+            chunks += held.size();
+            if (History.isWhole(held, state.checkpoints(turn), state.head(turn))) whole.set(turn);
+            else if (!settling) begin(turn);
         }
         if (whole.isEmpty() || context.now() - reportedNanos < state.intervalNanos() / 2) return;
-        reportedNanos = context.now();
         BitSet levelled = new BitSet();
         whole.stream().filter(level).forEach(levelled::set);
+        if (settling && !(whole.equals(claims) && whole.stream().filter(hasRows).allMatch(levelled::get))) return;
+        reportedNanos = context.now();
         context.tellController(new ToController.CaughtUp(whole.toByteArray(), levelled.toByteArray()));
     }
 

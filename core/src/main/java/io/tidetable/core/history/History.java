@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import java.util.Arrays;
 import io.tidetable.core.metadata.Checkpoints;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkId;
@@ -72,6 +73,40 @@ public final class History {
         List<Copy> backwards = new ArrayList<>();
         for (Way way = ways.get(head); way != null; way = way.before) backwards.addAll(way.parts.reversed());
         return Optional.of(backwards.reversed());
+    }
+
+    /**
+     * Whether {@link #chain} would find a way from nothing to the head among these chunks of one disk. A node that returns asks that of
+     * hundreds of partitions with thousands of chunks each, while their updates wait. So this is one pass, and keeps no way.
+     */
+    public static boolean isWhole(List<ChunkStore.Held> inventory, Checkpoints recorded, long head) {
+        ChunkId[] ids = new ChunkId[inventory.size()];
+        int count = 0;
+        for (ChunkStore.Held held : inventory)
+            if (held.id().to() <= head && !recorded.cover(held.id())) ids[count++] = held.id();
+        Arrays.sort(ids, 0, count, History::compare);
+        long[] reached = new long[count + 1];
+        int last = 0;
+        for (int first = 0, next; first < count; first = next) {
+            ChunkId step = ids[first];
+            for (next = first + 1; next < count && compareSteps(step, ids[next]) == 0; ) next++;
+            ChunkId end = ids[next - 1];
+            if (!end.last() || end.part() != next - 1 - first || step.to() == reached[last]) continue;
+            if (step.from() == reached[last] || Arrays.binarySearch(reached, 0, last, step.from()) >= 0)
+                reached[++last] = step.to();
+        }
+        return reached[last] == head;
+    }
+
+    private static int compare(ChunkId one, ChunkId other) {
+        int order = compareSteps(one, other);
+        return order != 0 ? order : Integer.compare(one.part(), other.part());
+    }
+
+    private static int compareSteps(ChunkId one, ChunkId other) {
+        if (one.to() != other.to()) return Long.compare(one.to(), other.to());
+        if (one.from() != other.from()) return Long.compare(one.from(), other.from());
+        return one.term() != other.term() ? Long.compare(one.term(), other.term()) : one.kind().compareTo(other.kind());
     }
 
     private static long cost(Copy copy, Peer self) {

@@ -260,7 +260,7 @@ public final class HistoryReplicator {
 
     /** Whether this disk alone can rebuild the partition. */
     boolean holdsWhole(int partition) {
-        return ownChain(partition).isPresent();
+        return History.isWhole(store.inventory(partition), state.checkpoints(partition), state.head(partition));
     }
 
     Optional<List<History.Copy>> ownChain(int partition) {

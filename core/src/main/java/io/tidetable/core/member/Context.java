@@ -1,5 +1,9 @@
 package io.tidetable.core.member;
 
+import io.tidetable.core.metadata.decision.Member;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.List;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.deputy.Uplink;
@@ -50,6 +54,18 @@ public record Context(
     public void send(Peer to, TrafficClass trafficClass, Message message) {
         if (!state.nodes().wasRemoved(to))
             ports.links().send(to, trafficClass, new Envelope(state.format(), state.routingVersion(), message));
+    }
+
+    /** Up to so many of the other members that pass the test, from the next by name onward and around. */
+    List<Peer> nextMembers(Predicate<Member> which, int count) {
+        String own = self().name();
+        return Stream.concat(
+                        state.members().stream().filter(member -> member.name().compareTo(own) > 0),
+                        state.members().stream().filter(member -> member.name().compareTo(own) < 0))
+                .filter(which)
+                .limit(count)
+                .map(Member::peer)
+                .toList();
     }
 
     public void tellController(ToController message) {

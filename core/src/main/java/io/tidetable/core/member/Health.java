@@ -25,7 +25,7 @@ public final class Health {
     }
 
     /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
-    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob, RowBudget room) {
+    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob, RowBudget room, int unbuiltStandbys) {
         var now = new Reading(
                 context.now(), context.host().pausedNanos(), context.host().delayedNanos());
         Reading start = checkPeriodBefore(now);
@@ -37,7 +37,8 @@ public final class Health {
                 disk.full(),
                 lacksJob,
                 stalls(),
-                room);
+                room,
+                unbuiltStandbys);
     }
 
     private Reading checkPeriodBefore(Reading now) {

@@ -2,7 +2,6 @@ package io.tidetable.core.member;
 
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
-import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import java.time.Duration;
@@ -95,14 +94,7 @@ public final class Witnesses {
     private List<Peer> neighbours() {
         if (neighboursVersion == state.version()) return neighbours;
         neighboursVersion = state.version();
-        String self = context.self().name();
-        neighbours = Stream.concat(
-                        state.members().stream().filter(member -> member.name().compareTo(self) > 0),
-                        state.members().stream().filter(member -> member.name().compareTo(self) < 0))
-                .filter(state::givesRows)
-                .limit(NEIGHBOURS)
-                .map(Member::peer)
-                .toList();
+        neighbours = context.nextMembers(state::givesRows, NEIGHBOURS);
         return neighbours;
     }
 

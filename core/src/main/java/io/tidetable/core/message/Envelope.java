@@ -15,6 +15,11 @@ public record Envelope(Format format, long routingVersion, Message message) {
         this(Format.OLDEST_PEER, routingVersion, message);
     }
 
+    /** Whether it is handled on the thread on which it arrives, and not on the protocol thread. */
+    public boolean isPulse() {
+        return message instanceof ToMember.Pulse;
+    }
+
     /** Whether updates wait for it. Urgent messages keep their order among themselves, but not with other messages. */
     public boolean isUrgent() {
         return message instanceof ToLog;

@@ -43,6 +43,10 @@ public sealed interface ToController extends Message {
 
     record Vouched(Peer node, long leftNanos) {}
 
+    /** That neighbour has echoed no pulse for about 200 ms. */
+    @Tag(0x7c46)
+    record Silent(Peer node) implements ToController {}
+
     /** R16: the sender has answered pooled reads while the open epoch ran, so more are likely to come while that epoch spreads. */
     @Tag(0x5e3c)
     record PoolsRead() implements ToController {}
@@ -89,6 +93,7 @@ public sealed interface ToController extends Message {
      * @param diskWaitNanos for how long its disk has had writes to do, and has finished none
      * @param diskFull whether a new file could not be written
      * @param lacksJob whether it has failed to load a job version that it needs
+     * @param unbuiltStandbys how many partitions it would have to load before it could take them over
      */
     record Vitals(
             long pausedNanos,
@@ -98,7 +103,8 @@ public sealed interface ToController extends Message {
             boolean diskFull,
             boolean lacksJob,
             List<Stall> stalls,
-            RowBudget room) {}
+            RowBudget room,
+            int unbuiltStandbys) {}
 
     /**
      * What a node has waited for in the last check period.

@@ -87,6 +87,13 @@ public sealed interface ToMember extends FromController {
             ClockReading clock)
             implements ToMember {}
 
+    /** It is echoed on the thread on which it arrives. */
+    @Tag(0x7c44)
+    record Pulse() implements ToMember {}
+
+    @Tag(0x7c45)
+    record PulseEcho() implements ToMember {}
+
     /** R16: asks another member to be the sender's witness. One that cannot be does not answer. */
     @Tag(0x7c41)
     record AskToVouch(long askedNanos) implements ToMember {}
@@ -114,13 +121,14 @@ public sealed interface ToMember extends FromController {
     record SenderCopy(long version, boolean whole, List<Sender.Whereabouts> senders) implements ToMember {}
 
     /**
-     * Tells a voter how the cluster has lately been held up, since it may be the next controller.
+     * Tells a member how the cluster has lately been held up. A voter keeps it, since it may be the next controller.
      *
      * @param extraPatienceNanos for how much longer than usual a silence is to be borne
+     * @param alert whether long silences recur, so that members are to feel each other's pulses
      */
     @Tag(0x41cc)
-    record Hiccups(long extraPatienceNanos) implements ToMember {
-        public static final Hiccups NONE = new Hiccups(0);
+    record Hiccups(long extraPatienceNanos, boolean alert) implements ToMember {
+        public static final Hiccups NONE = new Hiccups(0, false);
     }
 
     /** Tells a voter who is kept out and who has crashed, since it may be the next controller. All times count from its sending. */

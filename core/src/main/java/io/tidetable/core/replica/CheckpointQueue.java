@@ -87,7 +87,8 @@ final class CheckpointQueue {
             }
             if (state.purgeAwaits(partition)) unpurged.add(candidate);
             if (hasShrunk.test(replica)) shrunk.addFirst(candidate);
-            if (replica.head == newest) continue;
+            // An heir's first checkpoint is a base, which would also take the absentee's place away.
+            if (replica.head == newest || now < replica.coversUntilNanos) continue;
             indebted.add(candidate);
             if (replica.debt.ageNanos(now) > mostAgeNanos || state.needsReplacedJob(partition))
                 aged.addFirst(candidate);

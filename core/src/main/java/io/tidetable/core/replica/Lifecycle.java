@@ -90,6 +90,7 @@ final class Lifecycle {
         replica.debt.follow(checkpointed);
         // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
         if (replica.head > checkpointed) replica.debt.add(0, 1, context.now());
+        replica.noteWhomItCovers(context);
         replica.serving = true;
         rolesChanged = true;
     }

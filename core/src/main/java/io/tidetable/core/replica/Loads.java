@@ -45,6 +45,7 @@ final class Loads {
     private final Consumer<Replica> ended;
     private final Deque<Replica> awaited = new ArrayDeque<>();
     private final Deque<Replica> standbys = new ArrayDeque<>();
+    private final List<Replica> putOff = new ArrayList<>();
     private final List<Replica> loading = new ArrayList<>();
     private final LoadReport report = new LoadReport();
     private long heldBytes;
@@ -73,6 +74,7 @@ final class Loads {
     void clear() {
         awaited.clear();
         standbys.clear();
+        putOff.clear();
     }
 
     void add(Replica replica, Duty duty) {
@@ -85,6 +87,7 @@ final class Loads {
                         .inSync()
                         .contains(context.self().name())) return;
                 if (replica.head > 0) standbys.addFirst(replica);
+                else if (context.now() < replica.coversUntilNanos) putOff.add(replica);
                 else standbys.addLast(replica);
             }
             case NONE -> {}
@@ -93,6 +96,7 @@ final class Loads {
 
     /** Call several times a second. */
     void makeRoom() {
+        putOff.removeIf(replica -> context.now() >= replica.coversUntilNanos && standbys.add(replica));
         if (state.layout().settled()) oneAtATime = false;
         if (!lackRoom()) return;
         oneAtATime = true;

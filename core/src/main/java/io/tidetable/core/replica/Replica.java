@@ -1,5 +1,6 @@
 package io.tidetable.core.replica;
 
+import io.tidetable.core.metadata.TemporaryReplica;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.member.Context;
@@ -91,6 +92,9 @@ public final class Replica {
     /** Whether it is due for a base, but has had the one that a head may have. Its next epoch then leaves lineage, even without input. */
     boolean needsNewHead;
 
+    /** Until then it is neither built as a standby nor checkpointed, since a silent node is likely to come back for its place. */
+    long coversUntilNanos;
+
     private @Nullable Placement dutyIn;
     private Duty duty = Duty.NONE;
 
@@ -99,8 +103,18 @@ public final class Replica {
         rows = context.ports().engine().create(partition);
         peak = new PeakRows(rows);
         debt = new ReplayDebt(partition);
+        noteWhomItCovers(context);
         idempotency = new IdempotencyTable(
                 context.state().intervalNanos(), context.ports().engine().keyMemory());
+    }
+
+    /** Call when it is made, and when it begins to serve. Most silences are pauses, which end within a stall limit. */
+    void noteWhomItCovers(Context context) {
+        coversUntilNanos = context.now();
+        for (TemporaryReplica claim : context.state().claims(partition))
+            if (claim.place() <= 1
+                    && context.state().nodes().fencedForSilence(claim.absentee().name()))
+                coversUntilNanos = context.now() + context.tuning().stallAfter().toNanos();
     }
 
     public int partition() {

@@ -368,6 +368,11 @@ public final class Replicas {
                 .toList();
     }
 
+    public boolean hasRows(int partition) {
+        Replica replica = replicas[partition];
+        return replica != null && replica.readable && !replica.spoiled;
+    }
+
     /** Whether this node has the partition's rows, and follows closely enough to take over. */
     public boolean isLevel(int partition) {
         Replica replica = replicas[partition];

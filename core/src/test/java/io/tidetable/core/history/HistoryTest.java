@@ -1,5 +1,8 @@
 package io.tidetable.core.history;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.Checkpoints;
@@ -33,6 +36,38 @@ class HistoryTest {
     void anEmptyPartitionNeedsNothingAndAMissingOneIsNotEmpty() {
         assertThat(chain(NONE, 0)).contains(List.of());
         assertThat(chain(NONE, 3)).isEmpty();
+    }
+
+    @Test
+    void theQuickLookAgreesWithTheSearchForAChain() {
+        var dice = new Random(1);
+        int whole = 0;
+        for (int trial = 0; trial < 20_000; trial++) {
+            Map<List<Object>, ChunkStore.Held> byName = new LinkedHashMap<>();
+            for (int count = dice.nextInt(30); count > 0; count--) {
+                int from = dice.nextInt(6);
+                var id = new ChunkId(
+                        0,
+                        dice.nextInt(1, 3),
+                        ChunkId.Kind.values()[dice.nextInt(2)],
+                        from,
+                        from + dice.nextInt(1, 3),
+                        dice.nextInt(4) / 2 * dice.nextInt(1, 3),
+                        dice.nextInt(4) > 0);
+                byName.put(List.of(id.term(), id.kind(), id.from(), id.to(), id.part()), new ChunkStore.Held(id, 1));
+            }
+            List<ChunkStore.Held> held = List.copyOf(byName.values());
+            int base = dice.nextInt(3);
+            var recorded = new Checkpoints(base, dice.nextInt(1, 3), base + dice.nextInt(2), 2);
+            int head = dice.nextInt(7);
+
+            boolean expected = History.chain(History.copies(held, SELF), recorded, 0, head, SELF)
+                    .isPresent();
+
+            assertThat(History.isWhole(held, recorded, head)).as("%s", held).isEqualTo(expected);
+            if (expected && head > 0) whole++;
+        }
+        assertThat(whole).isGreaterThan(1000);
     }
 
     @Test

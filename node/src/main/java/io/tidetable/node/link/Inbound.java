@@ -102,7 +102,8 @@ final class Inbound {
 
     /** Gives the protocol thread the task that handles a message. */
     static void handOver(Host host, Envelope message, Runnable task) {
-        if (message.isUrgent()) host.executeUrgently(task);
+        if (message.isPulse()) task.run();
+        else if (message.isUrgent()) host.executeUrgently(task);
         else host.execute(task);
     }
 }

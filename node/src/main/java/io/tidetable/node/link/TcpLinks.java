@@ -47,7 +47,7 @@ public final class TcpLinks implements Links, AutoCloseable {
 
     private Consumer<Peer> onGone = _ -> {};
 
-    /** @param receiver called on the protocol thread */
+    /** @param receiver called on the protocol thread, except with a pulse */
     public TcpLinks(Peer self, PeerTrust trust, Threads threads, BiConsumer<Peer, Envelope> receiver) {
         this.self = self;
         this.trust = trust;

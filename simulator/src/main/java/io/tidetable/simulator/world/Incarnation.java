@@ -116,6 +116,10 @@ public final class Incarnation {
     }
 
     void deliver(Peer from, Envelope envelope) {
+        if (envelope.isPulse()) {
+            node.receive(from, envelope);
+            return;
+        }
         Executor queue = envelope.isUrgent() ? protocol::executeUrgently : protocol::execute;
         queue.execute(() -> {
             server.world.trace.note(

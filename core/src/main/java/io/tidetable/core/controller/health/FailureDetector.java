@@ -46,6 +46,9 @@ public final class FailureDetector {
     /** Under overload a healthy node collects garbage, queues its writes and answers late, so it gets this many allowances. */
     private static final int OVERLOAD_ALLOWANCES = 5;
 
+    /** One pause may show in two check periods. */
+    private static final double ONE_PAUSE = 2.0 / LATE_CHECK_PERIODS;
+
     private static final HealthSignal[] SIGNS = HealthSignal.values();
 
     private static final class Watch {
@@ -73,6 +76,9 @@ public final class FailureDetector {
 
         /** A process runs much code for the first time after its start, and in a failover. While this lasts, it may be silent for longer. */
         long coldNanos;
+
+        /** The same, for its start alone. */
+        long newNanos;
 
         boolean wasHeard;
 
@@ -115,8 +121,9 @@ public final class FailureDetector {
         if (watches.size() < before || !out.containsAll(state.nodes().fenced())) beginFailover();
         out = Set.copyOf(state.nodes().fenced());
         for (Member member : state.members()) {
-            if (!watches.containsKey(member.peer()))
-                watch(member).coldNanos = 2 * tuning.stallAfter().toNanos();
+            if (watches.containsKey(member.peer())) continue;
+            Watch watch = watch(member);
+            watch.newNanos = watch.coldNanos = 2 * tuning.stallAfter().toNanos();
         }
     }
 
@@ -188,6 +195,8 @@ public final class FailureDetector {
                     watch.measure(HealthSignal.SILENCE) > tuning.suspectAfter().toNanos();
             watch.audibleNanos = silent ? 0 : watch.audibleNanos + elapsedNanos;
             watch.coldNanos -= elapsedNanos;
+            watch.newNanos -= elapsedNanos;
+            if (silent && watch.newNanos <= 0) patience.alert();
         }
         for (HealthSignal signal : SIGNS) limitNanos[signal.ordinal()] = limitNanos(signal);
         checkPeriodLeftNanos -= elapsedNanos;
@@ -216,8 +225,27 @@ public final class FailureDetector {
         return Math.max(allowed, Math.max(Math.min(doubt, MAX_DOUBT * allowed), Math.min(common, longest)));
     }
 
+    /** Whether it has been a member for long enough to have run its code once. */
+    boolean isWarm(Peer member) {
+        return Objects.requireNonNull(watches.get(member)).newNanos <= 0;
+    }
+
+    /** Whether one pause explains all its lateness. */
+    public boolean mayJustHavePaused(Peer member) {
+        return Objects.requireNonNull(watches.get(member)).lateness <= ONE_PAUSE;
+    }
+
+    /** Whether it has also been heard a moment ago, and nothing of it has stalled. */
+    public boolean hasWoken(Peer member) {
+        Watch watch = Objects.requireNonNull(watches.get(member));
+        return watch.wasHeard
+                && watch.measure(HealthSignal.SILENCE) < tuning.heartbeatGapNanos(watches.size())
+                && mayJustHavePaused(member)
+                && !score(member).suspect();
+    }
+
     /** Whether most nodes' tasks are late. One slow node does not cause that, and fencing a node would add to it. */
-    private boolean overloaded() {
+    boolean overloaded() {
         return median(worst(HealthSignal.TASKS, _ -> true))
                 > HealthSignal.TASKS.allowedNanos(tuning, state.intervalNanos());
     }
@@ -245,6 +273,8 @@ public final class FailureDetector {
         boolean late = false;
         for (HealthSignal signal : SIGNS) {
             double ratio = ratio(watch, signal);
+            // The pauses will tell of a short silence.
+            if (signal == HealthSignal.SILENCE && ratio < 2 && state.nodes().fencedForSilence(member.name())) ratio = 0;
             if (fenced(member) ? ratio > RETURN_SHARE : ratio > 1 && !signal.stops) {
                 late = true;
                 // A sick disk or network makes tasks late too, and is the better explanation.

@@ -17,13 +17,19 @@ public final class Patience {
 
     private static final int MEMORY_STALLS = 10;
 
+    /** For so many stall limits after a silence that was too long to wait out, the next one is taken to be such a silence too. */
+    private static final int ALERT_STALLS = 200;
+
+    private final long alertNanos;
     private final long leastNanos;
     private final long memoryNanos;
     private final RecentPeak extra = new RecentPeak();
     private long listenedNanos;
+    private long alertUntilNanos;
 
     Patience(Tuning tuning) {
         leastNanos = tuning.suspectAfter().toNanos();
+        alertNanos = ALERT_STALLS * tuning.stallAfter().toNanos();
         memoryNanos = MEMORY_STALLS * tuning.stallAfter().toNanos();
     }
 
@@ -34,6 +40,16 @@ public final class Patience {
     void silenceEnded(long nanos) {
         long mostNanos = MAX_ALLOWANCES * leastNanos;
         if (nanos < mostNanos) extendBy(Math.min((long) (MARGIN * (double) nanos), mostNanos) - leastNanos);
+    }
+
+    /** A silence has lasted for longer than {@code suspect-after}. */
+    public void alert() {
+        alertUntilNanos = listenedNanos + alertNanos;
+    }
+
+    /** Whether a lone silence may be worth a fence long before its allowance ends; see {@link LoneSilence}. */
+    public boolean isAlert() {
+        return listenedNanos < alertUntilNanos;
     }
 
     public void extendBy(long nanos) {

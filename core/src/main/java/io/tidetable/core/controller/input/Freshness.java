@@ -120,6 +120,11 @@ public final class Freshness {
         return !taken.isEmpty();
     }
 
+    /** Whether reads would be fresh again just after that member's fence. Shares of outside input take longer to move than producers do. */
+    public boolean inputMovesAtOnce(Peer member) {
+        return allOfDeal(ToController.Outside.NO_DEAL) && !missing.hasPlainSenders(member);
+    }
+
     public long directoryVersion() {
         return missing.directoryVersion();
     }

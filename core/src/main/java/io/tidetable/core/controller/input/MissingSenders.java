@@ -168,6 +168,12 @@ public final class MissingSenders {
         anyMissing = !missing.isEmpty() || awaitsUnknown();
     }
 
+    /** Whether a sender without progress reports uses that member. After its loss, such a sender may be awaited for two intervals. */
+    boolean hasPlainSenders(Peer member) {
+        return directory.all().stream()
+                .anyMatch(known -> !known.sender().reports() && known.members().contains(member));
+    }
+
     /** Whether every sender has had a member to speak for it since that moment. */
     boolean noneSince(long nanos) {
         return !anyMissing && completeNanos <= nanos;

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.membership;
 
+import io.tidetable.core.controller.health.LoneSilence;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.FailureDetector;
 import io.tidetable.core.controller.health.HealthSignal;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * fit    -> removed        it has stopped, and cannot be fenced
  * fenced -> re-replicated  it has been out for long; its history is copied to the temporary replicas
  * fenced -> removed        it stays silent or out of reach; the same
- * fenced -> fit            its score is 0, and its {@link Probation} is over
+ * fenced -> fit            its score is 0, or it has woken from one pause; and its {@link Probation} is over
  * </pre>
  */
 public final class Fencing {
@@ -49,6 +50,9 @@ public final class Fencing {
     static final int REPLACE_STALLS = 20;
 
     private static final int PROBATION_STALLS = 4;
+
+    /** A node that was fenced early has most likely paused, and costs least if it is back before its heirs have any more to do. */
+    private static final double EARLY_STALLS = 1.0 / 24;
 
     /** A node is kept out after so many crashes in a row, each within so many stall limits of the last. */
     private static final int MAX_CRASHES = 3;
@@ -65,6 +69,7 @@ public final class Fencing {
     private final ClusterState state;
     private final HeartbeatTracker tracker;
     private final FailureDetector detector;
+    private final LoneSilence lone;
     private final long stallNanos;
     private final Probation probation;
     private long replacedNanos;
@@ -78,7 +83,8 @@ public final class Fencing {
     /** When each node was last seen to be on its way back from a restart. */
     private final Map<String, Long> returningNanos = new HashMap<>();
 
-    public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector, Probation probation) {
+    public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector, LoneSilence lone, Probation probation) {
+        this.lone = lone;
         this.probation = probation;
         this.context = context;
         this.tracker = tracker;
@@ -153,7 +159,7 @@ public final class Fencing {
             return Optional.of(new Decision.FenceKeepingHistory(peer.name(), false));
         }
         FailureDetector.Score score = detector.score(peer);
-        if (!score.suspect()) return Optional.empty();
+        if (!score.suspect()) return fenceIfLoneSilence(peer, out);
         HealthSignal signal = score.signal();
         boolean ofProcessor = signal == HealthSignal.PAUSES || signal == HealthSignal.TASKS;
         if (ofProcessor && !context.tuning().balance()) return Optional.empty();
@@ -168,6 +174,13 @@ public final class Fencing {
         return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
     }
 
+    private Optional<Decision> fenceIfLoneSilence(Peer peer, Set<Peer> out) {
+        if (!out.isEmpty() || !lone.callsForFence(peer) || !canDoWithout(peer, out) || holdsLastTail(peer, out))
+            return Optional.empty();
+        begin(peer.name(), EARLY_STALLS, LoneSilence.REASON);
+        return Optional.of(new Decision.FenceKeepingHistory(peer.name(), true));
+    }
+
     private Optional<Decision> judgeFenced(Member member) {
         Peer peer = member.peer();
         String node = member.name();
@@ -175,9 +188,11 @@ public final class Fencing {
         FailureDetector.Score score = detector.score(peer);
         // A little short, so that the sentence changes once in a check period, and does not outlast the score.
         long wellNanos = detector.recoveryNanos(peer) - 2 * context.tuning().roundNanos();
-        if (probation.leftNanos(node, now) < wellNanos - context.tuning().roundNanos())
-            probation.extend(node, now + wellNanos);
-        if (score.value() == 0 && !diskFull(peer) && !lacksJob(peer) && probation.leftNanos(node, now) == 0) {
+        boolean afterSilence = state.nodes().fencedForSilence(node);
+        if (probation.leftNanos(node, now) < wellNanos - context.tuning().roundNanos()
+                && !(afterSilence && detector.mayJustHavePaused(peer))) probation.extend(node, now + wellNanos);
+        boolean well = afterSilence ? detector.hasWoken(peer) : score.value() == 0;
+        if (well && !diskFull(peer) && !lacksJob(peer) && probation.leftNanos(node, now) == 0) {
             LOG.info("{} may take partitions again", node);
             return Optional.of(new Decision.Fence(node, false));
         }

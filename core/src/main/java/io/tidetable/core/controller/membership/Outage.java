@@ -1,5 +1,7 @@
 package io.tidetable.core.controller.membership;
 
+import java.util.stream.LongStream;
+import java.util.function.LongConsumer;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
@@ -22,10 +24,13 @@ public final class Outage {
     private final LeaderContext context;
     private final ClusterState state;
     private final long[] millis = new long[Phase.values().length];
+    private final LongConsumer timed;
     private Phase phase = Phase.NONE;
     private long sinceNanos;
 
-    public Outage(LeaderContext context) {
+    /** @param timed gets the time from each loss to the next commit */
+    public Outage(LeaderContext context, LongConsumer timed) {
+        this.timed = timed;
         this.context = context;
         state = context.state();
     }
@@ -41,6 +46,7 @@ public final class Outage {
         if (phase == Phase.LOADING && state.layout().settled()) enter(Phase.RESUMING);
         if (phase != Phase.RESUMING || !has(proposal, Decision.Commit.class)) return;
         enter(Phase.NONE);
+        timed.accept(TimeUnit.MILLISECONDS.toNanos(LongStream.of(millis).skip(1).sum()));
         LOG.info(
                 "recovered: {} ms to name new owners, {} ms to load and start logs, {} ms to the first commit",
                 millis[Phase.ASSIGNING.ordinal()],

@@ -77,8 +77,15 @@ public final class Balancer {
      */
     public List<Decision> moves(List<String> full) {
         long now = context.now();
+        if (!state.layout().settled()) return List.of();
+        List<Decision> places = tasks.late() ? List.of() : returns.allAtOnce();
+        if (!places.isEmpty()) {
+            lookedNanos = now;
+            places.forEach(this::note);
+            return places;
+        }
         // After every second epoch, since the nodes must tell of one round's results before the next.
-        if (!state.layout().settled() || now - lookedNanos < state.intervalNanos() * 3 / 2) return List.of();
+        if (now - lookedNanos < state.intervalNanos() * 3 / 2) return List.of();
         lookedNanos = now;
         Map<Peer, ToController.Heartbeat> heartbeats = tracker.heartbeats();
         List<Member> fit = state.nodes().fitMembers();

@@ -1,5 +1,7 @@
 package io.tidetable.core.controller.placement;
 
+import java.util.LinkedHashMap;
+import java.util.TreeMap;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.TemporaryReplica;
@@ -8,7 +10,6 @@ import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +19,7 @@ final class Returns {
     private record Progress(BitSet whole, BitSet level) {}
 
     private final ClusterState state;
-    private final Map<Peer, Progress> progress = new HashMap<>();
+    private final Map<Peer, Progress> progress = new LinkedHashMap<>();
 
     Returns(ClusterState state) {
         this.state = state;
@@ -32,6 +33,26 @@ final class Returns {
     boolean anyOwed() {
         return state.withTemporaryReplicas().stream()
                 .anyMatch(partition -> !state.claims(partition).isEmpty());
+    }
+
+    /**
+     * All places of each node that was only fenced, and is ready for them all. That is a record as large as its fence was, and each
+     * further record would hold up the whole cluster again.
+     */
+    List<Decision> allAtOnce() {
+        Map<Integer, Decision> moves = new TreeMap<>();
+        for (Peer node : List.copyOf(progress.keySet())) {
+            List<TemporaryReplica> claims = state.withTemporaryReplicas().stream()
+                    .flatMap(partition -> state.claims(partition).stream())
+                    .filter(claim -> claim.absentee().equals(node))
+                    .toList();
+            List<Decision.Assign> terms =
+                    claims.stream().flatMap(claim -> settle(claim).stream()).toList();
+            if (terms.isEmpty() || terms.size() < claims.size()) continue;
+            terms.forEach(term -> moves.putIfAbsent(term.partition(), term));
+            progress.remove(node);
+        }
+        return List.copyOf(moves.values());
     }
 
     /** Adds to the moves. A few go at a time, since each new term holds up its partition's updates. */
