@@ -94,6 +94,56 @@ class SickMachinesTest extends SettlingScript {
     }
 
     @Test
+    void aStarvedNodeIsFencedBeforeItsEpochsHaveBeenTimed() {
+        Runnable cure = sickness.starve(node, 3);
+        node.handicaps.workSlowdown = 2000;
+
+        within(3, () -> !fencings().isEmpty());
+
+        assertThat(fencings()).containsExactly(node.name);
+        assertThat(status().problems())
+                .anyMatch(line -> line.contains(node.name) && line.contains("it is short of processor time"));
+        cure.run();
+    }
+
+    @Test
+    void aStarvedNodeThatMakesNoEpochLateIsNot() {
+        Runnable cure = sickness.starve(node, 3);
+
+        world.timeline.runFor(15 * SECOND);
+
+        assertThat(fencings()).isEmpty();
+        cure.run();
+    }
+
+    @Test
+    void norIsOneThatWaitsForCoresBehindItsOwnWork() {
+        Runnable cure = sickness.starve(node, 3);
+        node.handicaps.processorUse = 2;
+
+        assertThatAnOverloadFencesNobody();
+        cure.run();
+    }
+
+    @Test
+    void norAreMostNodes() {
+        List<Runnable> cures = world.servers.subList(0, 4).stream()
+                .map(server -> sickness.starve(server, 3))
+                .toList();
+
+        assertThatAnOverloadFencesNobody();
+        cures.forEach(Runnable::run);
+    }
+
+    private void assertThatAnOverloadFencesNobody() {
+        world.dice.endLongDelays();
+        world.servers.forEach(server -> server.handicaps.workSlowdown = 500);
+        world.timeline.runFor(15 * SECOND);
+        assertThat(fencings()).isEmpty();
+        world.servers.forEach(server -> server.handicaps.workSlowdown = 1);
+    }
+
+    @Test
     void aControllerWhoseDiskHangsHandsOverBeforeItIsFenced() {
         Server controller = leader();
         controller.handicaps.diskDelayNanos = 8 * SECOND;

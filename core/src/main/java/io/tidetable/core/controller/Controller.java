@@ -199,7 +199,7 @@ final class Controller {
     private void poll() {
         long listenedNanos = pauses.look(context.now());
         context.dispatch().age(listenedNanos);
-        tracker.age(listenedNanos);
+        tracker.age(listenedNanos, tasks.late() || coordinator.isLate());
         admissions.invite();
         leases.reads().poll();
         missing.poll();

@@ -19,6 +19,7 @@ public final class SourcePlanner implements Sources.Positions {
     private final Context context;
     private List<Member> members = List.of();
     private List<String> fenced = List.of();
+    private List<String> roster = List.of();
     private int jobVersion = -1;
 
     public SourcePlanner(Context context) {
@@ -29,7 +30,9 @@ public final class SourcePlanner implements Sources.Positions {
         ClusterState state = context.state();
         if (jobVersion == state.job().number()
                 && members.equals(List.copyOf(state.members()))
-                && fenced.equals(List.copyOf(state.nodes().fenced()))) return;
+                && fenced.equals(List.copyOf(state.nodes().fenced()))
+                && roster.equals(state.nodes().roster())) return;
+        roster = state.nodes().roster();
         fenced = List.copyOf(state.nodes().fenced());
         jobVersion = state.job().number();
         members = List.copyOf(state.members());
@@ -37,6 +40,7 @@ public final class SourcePlanner implements Sources.Positions {
                 state.job().spec().parameters(),
                 state.job().catalog(),
                 state.nodes().fetchers(),
+                roster,
                 state.intervalMillis());
         context.ports().sources().follow(plan, this);
     }

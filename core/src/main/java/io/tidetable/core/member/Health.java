@@ -1,5 +1,7 @@
 package io.tidetable.core.member;
 
+import io.tidetable.core.spi.Host;
+import java.util.concurrent.TimeUnit;
 import io.tidetable.core.message.RowBudget;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.decision.Member;
@@ -11,13 +13,18 @@ import java.util.List;
 
 /** Measures how much this node, its disk and its links keep others waiting, and adds its {@link Waits}. Only the controller judges the figures. */
 public final class Health {
-    private record Reading(long nanos, long pausedNanos, long delayedNanos) {}
+    private record Reading(long nanos, long pausedNanos, long delayedNanos, long usedNanos, long withheldNanos) {}
+
+    /** A longer pause counts as one of this length, since it is judged as a silence. */
+    private static final long SHORT_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private final Context context;
     private final DiskProbe disk;
 
     /** Those of about the last two check periods, oldest first. */
     private final Deque<Reading> readings = new ArrayDeque<>();
+
+    private long shortPausesNanos;
 
     public Health(Context context, DiskProbe disk) {
         this.context = context;
@@ -26,12 +33,12 @@ public final class Health {
 
     /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
     public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob, RowBudget room, int unbuiltStandbys) {
-        var now = new Reading(
-                context.now(), context.host().pausedNanos(), context.host().delayedNanos());
+        Reading now = read();
         Reading start = checkPeriodBefore(now);
         return new ToController.Vitals(
                 now.pausedNanos - start.pausedNanos,
                 now.delayedNanos - start.delayedNanos,
+                new ToController.Cores(now.usedNanos - start.usedNanos, now.withheldNanos - start.withheldNanos),
                 context.waits().report(heldUpNanos(now), now.nanos),
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
@@ -39,6 +46,19 @@ public final class Health {
                 stalls(),
                 room,
                 unbuiltStandbys);
+    }
+
+    private Reading read() {
+        Host host = context.host();
+        long pausedNanos = host.pausedNanos();
+        if (!readings.isEmpty())
+            shortPausesNanos += Math.min(pausedNanos - readings.getLast().pausedNanos, SHORT_PAUSE_NANOS);
+        return new Reading(
+                context.now(),
+                pausedNanos,
+                host.delayedNanos(),
+                host.processorNanos(),
+                shortPausesNanos + context.workers().waitedForCoresNanos());
     }
 
     private Reading checkPeriodBefore(Reading now) {

@@ -98,6 +98,7 @@ public sealed interface ToController extends Message {
     record Vitals(
             long pausedNanos,
             long delayedNanos,
+            Cores cores,
             Waited waited,
             long diskWaitNanos,
             boolean diskFull,
@@ -105,6 +106,15 @@ public sealed interface ToController extends Message {
             List<Stall> stalls,
             RowBudget room,
             int unbuiltStandbys) {}
+
+    /**
+     * A node's processor time in the last check period.
+     *
+     * @param withheldNanos for how long its workers waited for a core, or its process stood still in short pauses
+     */
+    record Cores(long usedNanos, long withheldNanos) {
+        public static final Cores NONE = new Cores(0, 0);
+    }
 
     /**
      * What a node has waited for in the last check period.

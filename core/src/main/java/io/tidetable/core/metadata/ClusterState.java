@@ -264,7 +264,7 @@ public final class ClusterState implements ControlLog.Machine {
 
     /** A digest of all that decides each node's share of outside input. Never 0. */
     public long deal() {
-        byte[] terms = (job().number() + " " + nodes.fetchers()).getBytes(StandardCharsets.UTF_8);
+        byte[] terms = (job().number() + " " + nodes.fetchers() + nodes.roster()).getBytes(StandardCharsets.UTF_8);
         return Partitioning.hash(terms, 0, terms.length) | 1;
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.metadata;
 
+import java.util.stream.Stream;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
@@ -143,6 +144,15 @@ public final class Nodes {
         return members.values().stream()
                 .filter(member -> !member.draining() && !spares(member.name()))
                 .map(Member::name)
+                .sorted()
+                .toList();
+    }
+
+    /** The {@link #fetchers}, and the nodes that may become fetchers again without an operator's help. It is sorted. */
+    public List<String> roster() {
+        return Stream.concat(
+                        members.keySet().stream(), absent.keySet().stream().filter(node -> !retired.contains(node)))
+                .filter(node -> !decommissioned.contains(node))
                 .sorted()
                 .toList();
     }

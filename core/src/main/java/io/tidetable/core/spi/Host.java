@@ -82,6 +82,11 @@ public interface Host {
         return 0;
     }
 
+    /** The processor time that this process has used. */
+    default long processorNanos() {
+        return 0;
+    }
+
     /** The sum of the times by which this thread has been late, for whatever reason. */
     default long delayedNanos() {
         return pausedNanos();

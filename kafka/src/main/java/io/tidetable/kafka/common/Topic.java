@@ -74,13 +74,4 @@ public record Topic(String name, String id, int partitions, int attempt) {
                 .mapToObj(partition -> new TopicPartition(name, partition))
                 .toList();
     }
-
-    /** Dealt out in turn, from a node that depends on the name so that small topics do not all land on the first. */
-    public List<TopicPartition> share(List<String> nodes, String node) {
-        int first = Math.floorMod(name.hashCode(), Math.max(1, nodes.size()));
-        int place = nodes.indexOf(node);
-        return all().stream()
-                .filter(each -> place >= 0 && (first + each.partition()) % nodes.size() == place)
-                .toList();
-    }
 }

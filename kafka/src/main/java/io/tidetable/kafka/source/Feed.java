@@ -1,5 +1,7 @@
 package io.tidetable.kafka.source;
 
+import java.util.concurrent.Semaphore;
+import io.tidetable.kafka.common.Deal;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
@@ -15,7 +17,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.view.TopicProgress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,7 +40,6 @@ final class Feed implements AutoCloseable {
     record Task(
             SourceSettings settings,
             boolean inEventTime,
-            List<String> nodes,
             String self,
             long patienceNanos,
             int pendingBytes,
@@ -90,7 +90,11 @@ final class Feed implements AutoCloseable {
     private final Thread thread;
     private final long createdNanos = System.nanoTime();
     private @Nullable Topic topic;
-    private volatile @Nullable Assignment assignment;
+    private Deal deal;
+    private volatile Holdings holdings = new Holdings();
+
+    /** Ends the pause between two probes, since a new deal has changed the share. */
+    private final Semaphore dealt = new Semaphore(0);
     /** Null until the topic is known. */
     private volatile @Nullable Map<TopicPartition, Progress> partitions;
 
@@ -113,8 +117,9 @@ final class Feed implements AutoCloseable {
     private volatile boolean startIsOpen;
     private volatile boolean closed;
 
-    Feed(Task task, ClientOptions clientOptions, FieldCensus fields, MeterRegistry registry) {
+    Feed(Task task, Deal deal, ClientOptions clientOptions, FieldCensus fields, MeterRegistry registry) {
         this.task = task;
+        this.deal = deal;
         this.settings = task.settings();
         upgrade = new StreamUpgrade(task);
         this.clientOptions = clientOptions;
@@ -150,9 +155,8 @@ final class Feed implements AutoCloseable {
 
     /** A backfill is no lag only while nothing keeps it from its end. */
     private boolean isSound() {
-        Assignment reading = assignment;
         return trouble == null
-                && (reading == null || reading.problems().findAny().isEmpty());
+                && holdings.assignments().flatMap(Assignment::problems).findAny().isEmpty();
     }
 
     /** P6 counts a stream that is pushed back on for running ahead of the watermark, in a backfill too. */
@@ -240,14 +244,13 @@ final class Feed implements AutoCloseable {
     }
 
     List<String> problems() {
-        Assignment reading = assignment;
         List<String> problems = new ArrayList<>(Stream.ofNullable(trouble).toList());
         String unconfirmed = doubt;
         if (problems.isEmpty() && unconfirmed != null && undescribedNanos(System.nanoTime()) > 0)
             problems.add("cannot confirm topic " + settings.topic() + ": " + unconfirmed
                     + ", so some brokers may be cut off from Kafka's controller, and lack new records");
-        if (reading != null)
-            Stream.concat(reading.problems(), reading.misnamedRecords().stream())
+        holdings.assignments()
+                    .flatMap(reading -> Stream.concat(reading.problems(), reading.misnamedRecords().stream()))
                     .limit(MAX_PROBLEMS)
                     .forEach(problems::add);
         long backlogNanos = backlogNanos();
@@ -262,12 +265,15 @@ final class Feed implements AutoCloseable {
         List<String> notes = new ArrayList<>();
         if (startIsOpen) notes.add(settings.openStart());
         fields.note(settings.missing().fields()).ifPresent(note -> notes.add(settings + ": " + note));
-        Assignment reading = assignment;
-        if (reading != null && !reading.unproven().isEmpty())
+        List<Integer> unproven = holdings.assignments()
+                .flatMap(reading -> reading.unproven().stream())
+                .sorted()
+                .toList();
+        if (!unproven.isEmpty())
             notes.add(
                     ("%s: the last records that were read from partitions %s of topic %s are gone, so nothing proves that those logs"
                                     + " are the ones that were read. If the topic has been restored from a snapshot, rewind the source")
-                            .formatted(settings, reading.unproven(), settings.topic()));
+                            .formatted(settings, unproven, settings.topic()));
         return notes;
     }
 
@@ -306,10 +312,11 @@ final class Feed implements AutoCloseable {
                 if (startIsOpen) startIsOpen = task.startIsOpen();
                 meters.show(fields);
                 // The round trips to a distant broker count as part of the pause, or its answers would grow too old.
-                Thread.sleep(trouble == null ? PROBE.minusNanos(System.nanoTime() - beganNanos) : RETRY);
+                Duration pause = trouble == null ? PROBE.minusNanos(System.nanoTime() - beganNanos) : RETRY;
+                if (dealt.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS)) dealt.drainPermits();
             }
         } finally {
-            stopReading();
+            holdings.stopReading();
             // Whoever reads next goes on from the committed offsets, so nothing is worth waiting for.
             cluster.abort();
             var _ = Thread.interrupted();
@@ -338,7 +345,7 @@ final class Feed implements AutoCloseable {
         if (ends == null || !ends.isOf(clients.ends(), own))
             ends = new EndsProbe(clients.ends(), own, task.inEventTime());
         ends.await();
-        if (assignment != null) starting = false;
+        if (holdings.isRead()) starting = false;
     }
 
     private void follow(Tidetable cluster, Brokers admin, Topic described)
@@ -347,40 +354,45 @@ final class Feed implements AutoCloseable {
         if (topic == null) starter.endReplaced(described);
         Topic ending = lost;
         if (ending != null) {
-            stopReading();
+            holdings.stopReading();
             starter.end(ending);
             lost = null;
         }
         Topic now = starter.current(described);
         if (!now.equals(topic)) {
-            stopReading();
-            Map<TopicPartition, Progress> own = new LinkedHashMap<>();
-            for (TopicPartition partition : now.share(task.nodes(), task.self())) {
-                own.put(
-                        partition,
-                        new Progress(
-                                System.nanoTime(),
-                                task.patienceNanos(),
-                                starting ? Backfill.Phase.STARTING : Backfill.Phase.UNKNOWN,
-                                settings.backfill().excusesLag()));
-            }
+            holdings.stopReading();
             synchronized (this) {
-                partitions = own;
+                holdings = new Holdings();
                 topic = now;
+                takeShare();
             }
         }
-        Map<TopicPartition, Progress> own = partitions;
-        if (assignment != null || own == null) return;
+        if (holdings.isRead()) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())
             cluster.refresh().get();
+        Map<TopicPartition, Progress> own = holdings.partitions();
         if (own.isEmpty() || starter.start(now, own.containsKey(new TopicPartition(now.name(), 0)), admin))
-            assignment = new Assignment(task, brokers, now, own, cluster, fields, () -> lost = now);
+            holdings.read(lot -> new Assignment(task, brokers, now, lot, cluster, fields, () -> lost = now));
     }
 
-    private void stopReading() {
-        Assignment reading = assignment;
-        if (reading != null) reading.close();
-        assignment = null;
+    /** Any thread. */
+    synchronized void follow(Deal next) {
+        if (next.equals(deal)) return;
+        deal = next;
+        takeShare();
+        if (!holdings.isRead()) dealt.release();
+    }
+
+    private void takeShare() {
+        if (topic == null) return;
+        holdings.take(
+                deal.shareOf(task.self(), topic),
+                () -> new Progress(
+                        System.nanoTime(),
+                        task.patienceNanos(),
+                        starting ? Backfill.Phase.STARTING : Backfill.Phase.UNKNOWN,
+                        settings.backfill().excusesLag()));
+        partitions = holdings.partitions();
     }
 
     private void report(String what, Throwable failure) {

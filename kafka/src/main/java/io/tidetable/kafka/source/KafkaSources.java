@@ -1,5 +1,6 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.common.Deal;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.spi.input.NextVersion;
@@ -38,7 +39,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
     private final MeterRegistry meters;
     private final Map<SourceSettings, Feed> feeds = new ConcurrentHashMap<>();
 
-    /** The running job's sources. What is known of their fields outlasts the feeds, which each change of nodes replaces. */
+    /** The running job's sources. What is known of their fields outlasts the feeds, which each deploy replaces. */
     private final Map<SourceSettings, FieldCensus> running = new ConcurrentHashMap<>();
 
     private final Map<Feed.Task, PausedStart> pausedStarts = new ConcurrentHashMap<>();
@@ -131,7 +132,9 @@ public final class KafkaSources implements Sources, AutoCloseable {
                 .anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING));
         running.keySet().retainAll(sources);
         sources.forEach(this::fieldsOf);
-        if (plan.nodes().contains(self)) {
+        var deal = new Deal(plan.roster(), plan.nodes());
+        // A node that is fenced keeps its feeds, with no share, so that it reads again as soon as it is back.
+        if (plan.nodes().contains(self) || (!feeds.isEmpty() && plan.roster().contains(self))) {
             for (SourceSettings settings : sources) {
                 boolean inEventTime = plan.catalog().hasEventTime(settings.sourceNumber());
                 tasks.put(
@@ -139,7 +142,6 @@ public final class KafkaSources implements Sources, AutoCloseable {
                         new Feed.Task(
                                 settings,
                                 inEventTime,
-                                plan.nodes(),
                                 self,
                                 patienceNanos,
                                 pendingBytes,
@@ -149,28 +151,33 @@ public final class KafkaSources implements Sources, AutoCloseable {
             }
         }
 
-        fixStarts(paused ? List.copyOf(tasks.values()) : List.of());
+        fixStarts(paused ? List.copyOf(tasks.values()) : List.of(), deal);
         if (paused) tasks.clear();
         feeds.forEach((source, feed) -> {
             if (feed.task().equals(tasks.get(source))) return;
             feeds.remove(source);
             feed.close();
         });
-        tasks.forEach((source, task) ->
-                feeds.computeIfAbsent(source, _ -> new Feed(task, clientOptions, fieldsOf(task.settings()), meters)));
+        feeds.values().forEach(feed -> feed.follow(deal));
+        tasks.forEach((source, task) -> feeds.computeIfAbsent(
+                source, _ -> new Feed(task, deal, clientOptions, fieldsOf(task.settings()), meters)));
     }
 
     /** A start is fixed by the node that will read the topic's first partition. */
-    private void fixStarts(List<Feed.Task> paused) {
+    private void fixStarts(List<Feed.Task> paused, Deal deal) {
+        keepStarts(paused.stream()
+                .filter(task -> deal.shareOf(self, new Topic(task.settings().topic(), "", 1))
+                        .hasFirstPartition())
+                .toList());
+    }
+
+    private void keepStarts(List<Feed.Task> paused) {
         pausedStarts.forEach((task, start) -> {
             if (paused.contains(task)) return;
             pausedStarts.remove(task);
             start.close();
         });
-        for (Feed.Task task : paused)
-            if (!new Topic(task.settings().topic(), "", 1)
-                    .share(task.nodes(), self)
-                    .isEmpty()) pausedStarts.computeIfAbsent(task, _ -> new PausedStart(task, clientOptions));
+        for (Feed.Task task : paused) pausedStarts.computeIfAbsent(task, _ -> new PausedStart(task, clientOptions));
     }
 
     private FieldCensus fieldsOf(SourceSettings settings) {
@@ -213,7 +220,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        fixStarts(List.of());
+        keepStarts(List.of());
         feeds.values().forEach(Feed::close);
         feeds.clear();
     }

@@ -123,15 +123,4 @@ class SourceSettingsTest {
                         .contains("***")
                         .doesNotContain("hunter2"));
     }
-
-    @Test
-    void everyPartitionIsInExactlyOneShare() {
-        var topic = new Topic("clicks", "id", 11);
-        List<String> nodes = List.of("a", "b", "c");
-        assertThat(nodes.stream().flatMap(node -> topic.share(nodes, node).stream()))
-                .containsExactlyInAnyOrderElementsOf(topic.all());
-        assertThat(nodes)
-                .allSatisfy(node -> assertThat(topic.share(nodes, node)).hasSizeBetween(3, 4));
-        assertThat(topic.share(nodes, "d")).isEmpty();
-    }
 }

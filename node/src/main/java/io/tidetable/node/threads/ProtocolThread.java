@@ -1,5 +1,7 @@
 package io.tidetable.node.threads;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
@@ -21,6 +23,9 @@ import java.util.function.LongConsumer;
 public final class ProtocolThread implements Host, AutoCloseable {
     /** @param forGood whether the process must stop, and not start another incarnation */
     public record Ending(String reason, boolean forGood, Optional<Throwable> cause) {}
+
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -189,6 +194,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     @Override
     public long pausedNanos() {
         return pauses.sumNanos();
+    }
+
+    @Override
+    public long processorNanos() {
+        return SYSTEM.getProcessCpuTime();
     }
 
     @Override

@@ -25,11 +25,20 @@ final class RunnableTime implements LongSupplier, AutoCloseable {
     @Override
     public long getAsLong() {
         if (!linux) return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        String[] fields = read();
+        return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+    }
+
+    /** The waiting alone. */
+    long waitedNanos() {
+        return linux ? Long.parseLong(read()[1]) : 0;
+    }
+
+    private String[] read() {
         try {
             if (file == null) file = new RandomAccessFile(SCHEDULER, "r");
             file.seek(0);
-            String[] fields = new String(line, 0, file.read(line), StandardCharsets.US_ASCII).split(" ", -1);
-            return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+            return new String(line, 0, file.read(line), StandardCharsets.US_ASCII).split(" ", -1);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -54,6 +54,7 @@ public final class WorkerPool implements Workers {
     private final Queue<Runnable> onDisk = new ConcurrentLinkedQueue<>();
     private final Semaphore forDisk = new Semaphore(0);
     private final WorkerMover mover = new WorkerMover();
+    private final CoreWaits coreWaits = new CoreWaits();
     private final ThreadBuffers buffers = new ThreadBuffers();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean mayYield = true;
@@ -95,6 +96,11 @@ public final class WorkerPool implements Workers {
             thread.setDaemon(true);
             threads.add(thread);
         }
+    }
+
+    @Override
+    public long waitedForCoresNanos() {
+        return coreWaits.sumNanos() / count;
     }
 
     @Override
@@ -221,7 +227,7 @@ public final class WorkerPool implements Workers {
     }
 
     private void work(WorkerPriority priority, Semaphore permits, Supplier<@Nullable Runnable> next) {
-        try {
+        try (CoreWaits.Meter waits = coreWaits.new Meter()) {
             priority.applyToThisThread();
             AtomicBoolean busy = new AtomicBoolean();
             if (priority == WorkerPriority.IDLE)
@@ -236,6 +242,7 @@ public final class WorkerPool implements Workers {
                 // Waiting for the disk is no batch work.
                 if (permits.equals(forDisk)) buffers.lendTo(task);
                 else runWatched(task);
+                if (!permits.equals(forDisk)) waits.look();
             }
         } catch (Throwable e) {
             host.fail(e);

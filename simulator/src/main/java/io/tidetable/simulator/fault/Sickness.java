@@ -58,7 +58,7 @@ public final class Sickness {
     public Runnable starve(Server victim, int oneIn) {
         Runnable endWaits = repeat(oneIn * SLICE_NANOS, () -> {
             Incarnation running = victim.incarnation();
-            if (running != null) running.waitForCore((oneIn - 1) * SLICE_NANOS);
+            if (running != null) running.starveFor((oneIn - 1) * SLICE_NANOS);
         });
         return Fault.toggle(on -> {
             victim.handicaps.workSlowdown = on ? oneIn : 1;

@@ -115,6 +115,12 @@ public final class Incarnation {
         protocol.waitForCore(nanos);
     }
 
+    /** The same for its workers too. Their tasks take no longer for it. */
+    public void starveFor(long nanos) {
+        waitForCore(nanos);
+        side.waitForCores(nanos);
+    }
+
     void deliver(Peer from, Envelope envelope) {
         if (envelope.isPulse()) {
             node.receive(from, envelope);

@@ -25,6 +25,8 @@ final class ProtocolThread implements Host {
     private boolean ended;
     private long heldUntil;
     private long waitedNanos;
+    private long usedNanos;
+    private long usedAt;
     private long reservedBytes;
 
     ProtocolThread(Server server) {
@@ -151,6 +153,13 @@ final class ProtocolThread implements Host {
     @Override
     public long pausedNanos() {
         return server.pausedNanos();
+    }
+
+    @Override
+    public long processorNanos() {
+        usedNanos += (world.now() - usedAt) * server.handicaps.processorUse;
+        usedAt = world.now();
+        return usedNanos;
     }
 
     @Override

@@ -87,7 +87,10 @@ public final class Server {
         /** Added to all that it sends to other machines, the control log's messages included. */
         public long sendDelayNanos;
 
-        public int workSlowdown = 1;
+        /** How many times the processor time of a usual node it uses. */
+    public int processorUse = 1;
+
+    public int workSlowdown = 1;
         public TaskOrder taskOrder = TaskOrder.AS_POSTED;
 
         /** Added to each task of a standby, which runs on time that no other work wants. */

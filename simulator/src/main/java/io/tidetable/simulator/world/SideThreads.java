@@ -19,6 +19,7 @@ final class SideThreads implements Workers {
     private final SpillArea spill;
     private final int count;
     private final Set<Runnable> diskTasks = new LinkedHashSet<>();
+    private long waitedNanos;
 
     SideThreads(Server server, ProtocolThread protocol, SpillArea spill) {
         this.spill = spill;
@@ -31,6 +32,15 @@ final class SideThreads implements Workers {
     @Override
     public int count() {
         return count;
+    }
+
+    void waitForCores(long nanos) {
+        waitedNanos += nanos;
+    }
+
+    @Override
+    public long waitedForCoresNanos() {
+        return waitedNanos;
     }
 
     @Override

@@ -410,6 +410,11 @@ public final class EpochCoordinator {
         return (phase == Phase.WAITING && quiet) || !state.layout().settled() || isOverdue();
     }
 
+    /** Whether the epoch under way has taken over an interval. */
+    public boolean isLate() {
+        return phase != Phase.WAITING && context.now() - tickNanos > state.intervalNanos();
+    }
+
     private boolean isOverdue() {
         return phase == Phase.OPEN && context.now() - openNanos > 2 * state.intervalNanos();
     }

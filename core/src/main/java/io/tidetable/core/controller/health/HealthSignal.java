@@ -14,6 +14,8 @@ public enum HealthSignal {
     /** For how long its disk has had writes to do, and has finished none. */
     DISK("its disk has stalled", true),
 
+    /** For how long it has lately held up epochs for lack of processor time; see {@link Starvation}. */
+    STARVATION("it is short of processor time", true),
     /** For how much of the last check period its process was kept from running. */
     PAUSES("it keeps pausing", false),
 
@@ -55,6 +57,7 @@ public enum HealthSignal {
         return switch (this) {
             case SILENCE -> tuning.suspectAfter().toNanos();
             case LINK, DISK -> tuning.stallAfter().toNanos();
+            case STARVATION -> tuning.stallAfter().toNanos() / 2;
             case PAUSES -> (long) (PAUSED_SHARE * tuning.roundNanos());
             case DELAYS -> Long.MAX_VALUE;
             case ANSWERS -> LATE_ANSWERS_NANOS;
@@ -67,11 +70,18 @@ public enum HealthSignal {
         return this == SILENCE || this == PAUSES || this == ANSWERS;
     }
 
+    /** Whether a node that shows this sign would look well once it has no work. */
+    public boolean isOfProcessor() {
+        return this == STARVATION || this == PAUSES || this == TASKS;
+    }
+
     /** How many times worse than the others a node must be. */
     int margin() {
         return switch (this) {
             case DISK -> DISK_MARGIN;
             case ANSWERS -> ANSWERS_MARGIN;
+            // It is a comparison already.
+            case STARVATION -> 0;
             default -> MARGIN;
         };
     }

@@ -28,6 +28,7 @@ public final class HeartbeatTracker {
     private final FailureDetector detector;
     private final Map<Peer, Heard> latest = new LinkedHashMap<>();
     private final Set<Peer> inDoubt = new HashSet<>();
+    private final Starvation starvation;
     private final boolean survivor;
     private List<Peer> members = List.of();
     private List<VoterCandidates.Candidate> candidates = List.of();
@@ -37,6 +38,7 @@ public final class HeartbeatTracker {
         this.context = context;
         this.detector = detector;
         state = context.state();
+        starvation = new Starvation(state, context.tuning());
         survivor = state.isMember(context.self());
         state.members().forEach(member -> inDoubt.add(member.peer()));
         long allowedNanos = context.tuning().suspectAfter().toNanos();
@@ -70,13 +72,22 @@ public final class HeartbeatTracker {
     }
 
     /** As {@link FailureDetector#age}. */
-    public void age(long elapsedNanos) {
+    public void age(long elapsedNanos, boolean epochsAreLate) {
+        starvation.age(elapsedNanos, epochsAreLate, this::coresOf);
+        members.forEach(member -> detector.note(member, HealthSignal.STARVATION, starvation.nanos(member)));
         stalledLinks = StalledLinks.of(heartbeats(), state);
         Map<Peer, Long> blamed = stalledLinks.blame(state, peer -> inDoubt(peer) || detector.silent(peer));
         members.forEach(member -> detector.note(member, HealthSignal.LINK, blamed.getOrDefault(member, 0L)));
         detector.note(context.self(), HealthSignal.SILENCE, 0);
         if (detector.endsCheckPeriod(elapsedNanos)) detector.note(lateAnswers());
         detector.age(elapsedNanos);
+    }
+
+    private ToController.Cores coresOf(Peer member) {
+        Heard heard = latest.get(member);
+        return heard == null || context.now() - heard.nanos >= context.tuning().roundNanos()
+                ? ToController.Cores.NONE
+                : heard.heartbeat.vitals().cores();
     }
 
     /** A member that has not been heard lately is no witness, and its silence speaks for itself. */

@@ -93,7 +93,7 @@ public final class LoneSilence {
     }
 
     private boolean othersAreWell(Peer silent) {
-        long lateNanos = context.tuning().heartbeatGapNanos(state.members().size()) + 2 * PERIOD_NANOS;
+        long lateNanos = context.tuning().heartbeatGapNanos(state.members().size()) + PERIOD_NANOS;
         return !silent.equals(context.self())
                 && !detector.overloaded()
                 && state.nodes().fenced().size() < state.members().size() / 3
@@ -103,10 +103,11 @@ public final class LoneSilence {
                                 || (!reports.containsKey(other) && unheardNanos(other) < lateNanos));
     }
 
-    /** An operator who has raised {@code suspect-after} would rather wait. */
+    /** An operator who has raised {@code suspect-after}, or keeps partitions on slow nodes, would rather wait. */
     private boolean isCheap(Peer member) {
         Tuning tuning = context.tuning();
         return tuning.suspectAfter().compareTo(Tuning.DEFAULTS.suspectAfter()) <= 0
+                && tuning.balance()
                 && tuning.standbys()
                 && context.now() >= restUntilNanos
                 && !state.layout().recovering()

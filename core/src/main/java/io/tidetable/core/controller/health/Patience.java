@@ -7,6 +7,8 @@ import io.tidetable.core.member.RecentPeak;
  * For how long a member may be silent. That is {@code suspect-after}, unless members have lately come back from silences of
  * about that length. The next silence is then likely to be a pause too, and a failover costs more than the rest of a pause.
  * See journal/slack.md.
+ *
+ * <p>It also says when the controller is on the <em>alert</em>: for a while after a silence that outlasted {@code suspect-after}.
  */
 public final class Patience {
     /** The allowance is this many times the longest silence that has lately ended. */
@@ -17,7 +19,7 @@ public final class Patience {
 
     private static final int MEMORY_STALLS = 10;
 
-    /** For so many stall limits after a silence that was too long to wait out, the next one is taken to be such a silence too. */
+    /** For so many stall limits after a long silence, the next one is taken to be long too. */
     private static final int ALERT_STALLS = 200;
 
     private final long alertNanos;

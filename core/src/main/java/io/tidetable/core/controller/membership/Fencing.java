@@ -161,7 +161,7 @@ public final class Fencing {
         FailureDetector.Score score = detector.score(peer);
         if (!score.suspect()) return fenceIfLoneSilence(peer, out);
         HealthSignal signal = score.signal();
-        boolean ofProcessor = signal == HealthSignal.PAUSES || signal == HealthSignal.TASKS;
+        boolean ofProcessor = signal.isOfProcessor();
         if (ofProcessor && !context.tuning().balance()) return Optional.empty();
         if (!canDoWithout(peer, out) || (signal == HealthSignal.SILENCE && holdsLastTail(peer, out)))
             return removeIfDue(peer, score, neededForTail(peer) && !tracker.inDoubt(peer));

@@ -26,6 +26,11 @@ public interface Workers {
 
     int count();
 
+    /** For how long, in all, the average worker has had work and has waited for a core. */
+    default long waitedForCoresNanos() {
+        return 0;
+    }
+
     /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */
     <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then);
 

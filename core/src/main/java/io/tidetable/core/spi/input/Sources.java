@@ -16,8 +16,16 @@ import java.util.stream.Stream;
 public interface Sources {
     Sources NONE = new Sources() {};
 
-    /** @param nodes the ids of those that share the work, sorted */
-    record Plan(List<JobSpec.Parameter> parameters, Catalog catalog, List<String> nodes, int intervalMillis) {}
+    /**
+     * @param nodes the ids of those that share the work, sorted
+     * @param roster the same, with those that are fenced, restarting or down. It changes only when the cluster is resized.
+     */
+    record Plan(
+            List<JobSpec.Parameter> parameters,
+            Catalog catalog,
+            List<String> nodes,
+            List<String> roster,
+            int intervalMillis) {}
 
     /**
      * R11: what an epoch may lack of this node's share. Input that is on its way to the cluster can be much older than its
@@ -102,7 +110,7 @@ public interface Sources {
 
     /** In place of {@link #follow}, for input that a paused job must not fetch. */
     default void pause(Plan plan, Positions positions) {
-        follow(new Plan(plan.parameters(), plan.catalog(), List.of(), plan.intervalMillis()), positions);
+        follow(new Plan(plan.parameters(), plan.catalog(), List.of(), plan.roster(), plan.intervalMillis()), positions);
     }
 
     default Lag lag() {
