@@ -83,6 +83,7 @@ def run(cluster: Cluster, name: str, options: argparse.Namespace) -> bool:
             stale_reads_pct=share(requests["stale_reads"], whole["read"]["count"]), failed_reads_pct=share(requests["failed_reads"], whole["read"]["count"]),
             failed_updates_pct=share(requests["failed_updates"], whole["update"]["count"]), longest_epoch_gap_ms=report["longest_epoch_gap_ms"],
             read_p99_ms=report["read_p99_ms"], update_p50_ms=whole["update"]["p50_ms"], update_p99_ms=report["update_p99_ms"],
+            slowest_update_ms=whole["update"]["max_ms"],
             most_lag_ms=whole["freshness"]["max_ms"], tick_to_commit_ms=report["cluster"]["median_tick_to_commit_ms"],
             old_unmarked=report["old_reads"]["count"], wrong=report["wrong_answers"], unchecked=report["check"]["gaps"]["count"])
     else:

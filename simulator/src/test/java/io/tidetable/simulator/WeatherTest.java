@@ -41,11 +41,19 @@ class WeatherTest {
 
     @Test
     void aStarvedNodeMakesABusyClusterLate() {
-        Report calm = measure(Kind.CALM, "work=80");
-        Report starved = measure(Kind.STARVED_NODE, "work=80");
+        long calm = measure(Kind.CALM, "work=80").cluster().longestGapNanos();
 
-        assertThat(starved.service().stalePercent()).isGreaterThan(calm.service().stalePercent());
-        assertThat(starved.cluster().longestGapNanos()).isGreaterThan(calm.cluster().longestGapNanos());
+        assertThat(measure(Kind.STARVED_NODE, "work=80").cluster().longestGapNanos())
+                .isGreaterThan(calm);
+    }
+
+    /** With more work than this, nearly all reads of a calm cluster are stale too. */
+    @Test
+    void andMakesSeveralTimesAsManyReadsStale() {
+        double calm = measure(Kind.CALM, "work=60").service().stalePercent();
+
+        assertThat(measure(Kind.STARVED_NODE, "work=60").service().stalePercent())
+                .isGreaterThan(2 * calm);
     }
 
     @Test

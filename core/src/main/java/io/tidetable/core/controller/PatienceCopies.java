@@ -5,9 +5,9 @@ import io.tidetable.core.controller.health.Patience;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells the voters this controller's {@link Patience}, since a pause is what most often changes the controller. The other members
@@ -16,10 +16,9 @@ import java.util.Map;
 final class PatienceCopies {
     private final LeaderContext context;
     private final Patience patience;
-    private final Map<Peer, ToMember.Hiccups> told = new HashMap<>();
-    private ToMember.Hiccups latest = ToMember.Hiccups.NONE;
+    private final Set<Peer> alerted = new HashSet<>();
+    private ToMember.Hiccups told = ToMember.Hiccups.NONE;
     private List<Peer> toldVoters = List.of();
-    private long toldVersion;
 
     PatienceCopies(LeaderContext context, ToMember.Hiccups inherited, Patience patience) {
         this.context = context;
@@ -32,17 +31,15 @@ final class PatienceCopies {
     void follow() {
         var news = new ToMember.Hiccups(patience.extraNanos(), patience.isAlert());
         List<Peer> voters = context.voters();
-        if (news.equals(latest)
-                && voters.equals(toldVoters)
-                && toldVersion == context.state().version()) return;
-        latest = news;
+        if (!news.equals(told) || !voters.equals(toldVoters)) voters.forEach(voter -> context.send(voter, news));
+        told = news;
         toldVoters = voters;
-        toldVersion = context.state().version();
-        told.keySet().removeIf(peer -> !context.state().isMember(peer));
-        var forOthers = new ToMember.Hiccups(0, news.alert());
+        if (!news.alert() && alerted.isEmpty()) return;
+        alerted.removeIf(peer -> !context.state().isMember(peer));
         for (Member member : context.state().members()) {
-            ToMember.Hiccups own = voters.contains(member.peer()) ? news : forOthers;
-            if (!own.equals(told.put(member.peer(), own))) context.send(member.peer(), own);
+            Peer peer = member.peer();
+            boolean changed = news.alert() ? alerted.add(peer) : alerted.remove(peer);
+            if (changed && !voters.contains(peer)) context.send(peer, new ToMember.Hiccups(0, news.alert()));
         }
     }
 }
