@@ -1,4 +1,5 @@
 """The weathers: each is a method that disturbs the cluster until the time is up."""
+import contextlib
 import os
 import random
 import signal
@@ -129,6 +130,19 @@ class Weather:
     def starved_node(self) -> None:
         self.slow_cpu(0.03)
 
+    def crowded_node(self) -> None:
+        pid, cores = self.cluster.nodes[self.sicken()]["pid"], os.sched_getaffinity(0)
+        loops = [subprocess.Popen(["taskset", "-c", str(min(cores)), "sh", "-c", "while :; do :; done"]) for _ in range(2)]
+        try:
+            # The node places some of its threads itself, so this is done again and again.
+            while now() < self.until:
+                confine(pid, {min(cores)})
+                time.sleep(0.05)
+        finally:
+            for loop in loops:
+                loop.kill()
+            confine(pid, cores)
+
     def slow_disk(self, millis: int, one_in: int = 1, node: str = "") -> None:
         flag = f"{self.cluster.dir}/slow-{self.cluster.nodes[self.sicken(node)]['pid']}"
         with open(flag, "w") as file:
@@ -188,6 +202,12 @@ class Weather:
 
     def hiccups(self) -> None:
         self.stop_producer(lambda: self.dice.uniform(1, 2), lambda: self.dice.uniform(0.2, 0.9))
+
+
+def confine(pid: int, cores: set[int]) -> None:
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), cores)
 
 
 def start_trickle(cluster: Cluster) -> subprocess.Popen:

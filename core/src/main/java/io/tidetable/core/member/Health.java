@@ -38,7 +38,7 @@ public final class Health {
         return new ToController.Vitals(
                 now.pausedNanos - start.pausedNanos,
                 now.delayedNanos - start.delayedNanos,
-                new ToController.Cores(now.usedNanos - start.usedNanos, now.withheldNanos - start.withheldNanos),
+                cores(now),
                 context.waits().report(heldUpNanos(now), now.nanos),
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
@@ -59,6 +59,16 @@ public final class Health {
                 host.delayedNanos(),
                 host.processorNanos(),
                 shortPausesNanos + context.workers().waitedForCoresNanos());
+    }
+
+    private ToController.Cores cores(Reading now) {
+        long periodNanos = context.tuning().roundNanos();
+        Reading start = readings.getFirst();
+        for (Reading reading : readings) if (now.nanos - reading.nanos >= periodNanos / 2) start = reading;
+        double scale = (double) periodNanos / Math.max(periodNanos / 2, now.nanos - start.nanos);
+        return new ToController.Cores(
+                (long) (scale * (double) (now.usedNanos - start.usedNanos)),
+                (long) (scale * (double) (now.withheldNanos - start.withheldNanos)));
     }
 
     private Reading checkPeriodBefore(Reading now) {

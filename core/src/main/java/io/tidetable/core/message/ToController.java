@@ -108,9 +108,9 @@ public sealed interface ToController extends Message {
             int unbuiltStandbys) {}
 
     /**
-     * A node's processor time in the last check period.
+     * A node's processor time in about the last half of a check period, scaled to a whole one.
      *
-     * @param withheldNanos for how long its workers waited for a core, or its process stood still in short pauses
+     * @param withheldNanos for how long a worker waited for a core, or its process stood still in short pauses
      */
     record Cores(long usedNanos, long withheldNanos) {
         public static final Cores NONE = new Cores(0, 0);

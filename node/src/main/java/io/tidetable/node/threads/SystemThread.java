@@ -32,6 +32,17 @@ record SystemThread(int id) {
         return Long.parseLong(read("schedstat", "0").split(" ", -1)[0]);
     }
 
+    /** How long the thread has waited for a core, without the wait under way. */
+    long waitedNanos() {
+        return Long.parseLong(read("schedstat", "0 0").split(" ", -1)[1]);
+    }
+
+    /** Whether the thread runs, or waits for a core. */
+    boolean isRunnable() {
+        String stat = read("stat", "");
+        return stat.startsWith(") R", stat.lastIndexOf(')'));
+    }
+
     private String read(String file, String ifEnded) {
         try {
             return Files.readString(THREADS.resolve(Integer.toString(id), file), StandardCharsets.ISO_8859_1);

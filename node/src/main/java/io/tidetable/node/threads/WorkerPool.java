@@ -100,7 +100,7 @@ public final class WorkerPool implements Workers {
 
     @Override
     public long waitedForCoresNanos() {
-        return coreWaits.sumNanos() / count;
+        return coreWaits.sumNanos();
     }
 
     @Override
@@ -227,11 +227,11 @@ public final class WorkerPool implements Workers {
     }
 
     private void work(WorkerPriority priority, Semaphore permits, Supplier<@Nullable Runnable> next) {
-        try (CoreWaits.Meter waits = coreWaits.new Meter()) {
+        AtomicBoolean busy = new AtomicBoolean();
+        BooleanSupplier hasWork = () -> !permits.equals(forDisk) && (permits.availablePermits() > 0 || busy.get());
+        try (CoreWaits.Meter waits = coreWaits.new Meter(hasWork)) {
             priority.applyToThisThread();
-            AtomicBoolean busy = new AtomicBoolean();
-            if (priority == WorkerPriority.IDLE)
-                mover.addThisThread(() -> permits.availablePermits() > 0 || busy.get());
+            if (priority == WorkerPriority.IDLE) mover.addThisThread(hasWork);
             while (!stopped) {
                 busy.set(false);
                 permits.acquireUninterruptibly();

@@ -57,7 +57,7 @@ public enum HealthSignal {
         return switch (this) {
             case SILENCE -> tuning.suspectAfter().toNanos();
             case LINK, DISK -> tuning.stallAfter().toNanos();
-            case STARVATION -> tuning.stallAfter().toNanos() / 2;
+            case STARVATION -> tuning.roundNanos();
             case PAUSES -> (long) (PAUSED_SHARE * tuning.roundNanos());
             case DELAYS -> Long.MAX_VALUE;
             case ANSWERS -> LATE_ANSWERS_NANOS;

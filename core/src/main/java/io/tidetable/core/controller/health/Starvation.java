@@ -36,8 +36,9 @@ final class Starvation {
 
     /** @param heard each member's latest word */
     void age(long elapsedNanos, boolean epochsAreLate, Function<Peer, ToController.Cores> heard) {
-        List<Peer> starved = epochsAreLate ? starved(heard) : List.of();
-        long mostNanos = HealthSignal.STARVATION.allowedNanos(tuning, state.intervalNanos());
+        List<Peer> starved = starved(heard);
+        // An epoch is late only some time after its cause, so half of the allowance may be used up before that.
+        long mostNanos = HealthSignal.STARVATION.allowedNanos(tuning, state.intervalNanos()) / (epochsAreLate ? 1 : 2);
         starved.forEach(peer -> starvedNanos.putIfAbsent(peer, 0L));
         starvedNanos.replaceAll(
                 (peer, nanos) -> Math.min(mostNanos, nanos + (starved.contains(peer) ? elapsedNanos : -elapsedNanos)));

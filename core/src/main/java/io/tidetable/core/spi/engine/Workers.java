@@ -26,7 +26,7 @@ public interface Workers {
 
     int count();
 
-    /** For how long, in all, the average worker has had work and has waited for a core. */
+    /** For how long, in all, some worker has had work and has waited for a core. Call it several times a second. */
     default long waitedForCoresNanos() {
         return 0;
     }
