@@ -1,6 +1,5 @@
 package io.tidetable.core;
 
-import io.tidetable.core.member.Pulses;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
@@ -10,6 +9,7 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
+import io.tidetable.core.member.Pulses;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.ToController;

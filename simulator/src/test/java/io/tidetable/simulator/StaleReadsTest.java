@@ -379,7 +379,17 @@ class StaleReadsTest extends Script {
         var usual = Objects.requireNonNull(lastHeartbeat);
         var full = new ToController.Heartbeat(
                 usual.sentNanos(),
-                new ToController.Vitals(0, 0, ToController.Cores.NONE, ToController.Waited.NONE, 0, true, false, List.of(), RowBudget.NONE, 0),
+                new ToController.Vitals(
+                        0,
+                        0,
+                        ToController.Cores.NONE,
+                        ToController.Waited.NONE,
+                        0,
+                        true,
+                        false,
+                        List.of(),
+                        RowBudget.NONE,
+                        0),
                 usual.warm(),
                 List.of(),
                 List.of(),

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.controller.health.LoneSilence;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.admin.AdminService;
 import io.tidetable.core.controller.admin.Candidate;
@@ -9,6 +8,7 @@ import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.epoch.EpochCoordinator;
 import io.tidetable.core.controller.health.FailureDetector;
 import io.tidetable.core.controller.health.HeartbeatTracker;
+import io.tidetable.core.controller.health.LoneSilence;
 import io.tidetable.core.controller.health.OwnPauses;
 import io.tidetable.core.controller.health.TaskTimes;
 import io.tidetable.core.controller.input.Freshness;

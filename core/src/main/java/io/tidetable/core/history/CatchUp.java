@@ -1,13 +1,13 @@
 package io.tidetable.core.history;
 
-import io.tidetable.core.spi.storage.ChunkStore;
-import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

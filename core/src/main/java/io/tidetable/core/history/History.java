@@ -1,11 +1,11 @@
 package io.tidetable.core.history;
 
-import java.util.Arrays;
 import io.tidetable.core.metadata.Checkpoints;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -106,7 +106,9 @@ public final class History {
     private static int compareSteps(ChunkId one, ChunkId other) {
         if (one.to() != other.to()) return Long.compare(one.to(), other.to());
         if (one.from() != other.from()) return Long.compare(one.from(), other.from());
-        return one.term() != other.term() ? Long.compare(one.term(), other.term()) : one.kind().compareTo(other.kind());
+        return one.term() != other.term()
+                ? Long.compare(one.term(), other.term())
+                : one.kind().compareTo(other.kind());
     }
 
     private static long cost(Copy copy, Peer self) {

@@ -1,9 +1,5 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.metadata.decision.Member;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.List;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.deputy.Uplink;
@@ -11,12 +7,16 @@ import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.Host;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.core.spi.engine.Workers;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What all roles of one incarnation share. */
 public record Context(

@@ -1,15 +1,15 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.spi.Host;
-import java.util.concurrent.TimeUnit;
 import io.tidetable.core.message.RowBudget;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.Host;
 import io.tidetable.core.spi.Links;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Measures how much this node, its disk and its links keep others waiting, and adds its {@link Waits}. Only the controller judges the figures. */
 public final class Health {
@@ -66,9 +66,8 @@ public final class Health {
         Reading start = readings.getFirst();
         for (Reading reading : readings) if (now.nanos - reading.nanos >= periodNanos / 2) start = reading;
         double scale = (double) periodNanos / Math.max(periodNanos / 2, now.nanos - start.nanos);
-        return new ToController.Cores(
-                (long) (scale * (double) (now.usedNanos - start.usedNanos)),
-                (long) (scale * (double) (now.withheldNanos - start.withheldNanos)));
+        return new ToController.Cores((long) (scale * (double) (now.usedNanos - start.usedNanos)), (long)
+                (scale * (double) (now.withheldNanos - start.withheldNanos)));
     }
 
     private Reading checkPeriodBefore(Reading now) {

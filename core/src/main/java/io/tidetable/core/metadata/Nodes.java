@@ -1,6 +1,5 @@
 package io.tidetable.core.metadata;
 
-import java.util.stream.Stream;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The part of {@link ClusterState} that says who is a member, who was, and who is to be given no work. */
 public final class Nodes {

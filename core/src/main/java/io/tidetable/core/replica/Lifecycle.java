@@ -41,7 +41,9 @@ final class Lifecycle {
         if (replica.serving) {
             if (duty == Duty.OWNER && replica.head == state.head(partition)) return replica;
             replica.serving = false;
-            replica.deltaFrom = 0;
+            // The rows go on noting what has changed, if this node has only paused and may soon own them again.
+            if (duty != Duty.STANDBY
+                    || !state.nodes().fencedForSilence(context.self().name())) replica.deltaFrom = 0;
             rolesChanged = true;
         }
         boolean inMemory = duty != Duty.NONE && follow(replica, duty);
@@ -88,6 +90,8 @@ final class Lifecycle {
         standbyApplier.forget(replica);
         long checkpointed = state.checkpoints(replica.partition()).newest();
         replica.debt.follow(checkpointed);
+        // R14: a delta must start where the recorded checkpoints end, and another owner may have added one.
+        if (replica.deltaFrom != checkpointed) replica.deltaFrom = 0;
         // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
         if (replica.head > checkpointed) replica.debt.add(0, 1, context.now());
         replica.noteWhomItCovers(context);

@@ -169,6 +169,7 @@ final class Loads {
 
     private void start(Replica replica, Runnable then) {
         replica.loading = true;
+        replica.deltaFrom = 0;
         if (replica.differedAt != 0 && !replica.diverged) {
             replica.differedAt = 0;
             replica.problem = "";

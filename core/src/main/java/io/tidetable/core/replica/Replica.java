@@ -1,10 +1,10 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.metadata.TemporaryReplica;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.metadata.TemporaryReplica;
 import io.tidetable.core.spi.engine.Rows;
 import org.jspecify.annotations.Nullable;
 

@@ -295,11 +295,17 @@ public final class Replicas {
         }
         for (Replica replica : unserved) {
             long[] scans = pinsOf.apply(replica.rows);
-            replica.rows.retain(oldestKept(oldest, scans), scans, replica.head);
+            if (replica.deltaFrom != 0 && !mayOwnAgain(replica)) replica.deltaFrom = 0;
+            replica.rows.retain(
+                    oldestKept(oldest, scans), scans, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
         }
         if (!scanned.isEmpty()) tidy(scanned);
         if (state.job().catalog().rowsMayExpire() && !state.arrears().any())
             Expired.now(state, programs).ifPresent(this::sweepQuietStandbys);
+    }
+
+    private boolean mayOwnAgain(Replica replica) {
+        return replica.duty(context) == Duty.OWNER || state.hasClaim(replica.partition(), context.self());
     }
 
     /** An owner sweeps in every epoch, and a standby only when it folds lineage. Its expired rows would take the room of a later load. */

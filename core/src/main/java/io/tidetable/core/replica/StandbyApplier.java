@@ -176,6 +176,7 @@ final class StandbyApplier {
     private boolean savesTime(Replica replica) {
         return context.host().isShortOfTime()
                 && replica.readable
+                && replica.deltaFrom == 0
                 && replica.duty(context) == Duty.STANDBY
                 && context.tuning().readableEpochs() <= Tuning.DEFAULTS.readableEpochs()
                 && !pinned.test(replica.rows);

@@ -1,16 +1,16 @@
 package io.tidetable.core.history;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.Checkpoints;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class HistoryTest {

@@ -1,12 +1,11 @@
 package io.tidetable.kafka.source;
 
-import java.util.concurrent.Semaphore;
-import io.tidetable.kafka.common.Deal;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.common.Deal;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -156,7 +156,10 @@ final class Feed implements AutoCloseable {
     /** A backfill is no lag only while nothing keeps it from its end. */
     private boolean isSound() {
         return trouble == null
-                && holdings.assignments().flatMap(Assignment::problems).findAny().isEmpty();
+                && holdings.assignments()
+                        .flatMap(Assignment::problems)
+                        .findAny()
+                        .isEmpty();
     }
 
     /** P6 counts a stream that is pushed back on for running ahead of the watermark, in a backfill too. */
@@ -250,9 +253,9 @@ final class Feed implements AutoCloseable {
             problems.add("cannot confirm topic " + settings.topic() + ": " + unconfirmed
                     + ", so some brokers may be cut off from Kafka's controller, and lack new records");
         holdings.assignments()
-                    .flatMap(reading -> Stream.concat(reading.problems(), reading.misnamedRecords().stream()))
-                    .limit(MAX_PROBLEMS)
-                    .forEach(problems::add);
+                .flatMap(reading -> Stream.concat(reading.problems(), reading.misnamedRecords().stream()))
+                .limit(MAX_PROBLEMS)
+                .forEach(problems::add);
         long backlogNanos = backlogNanos();
         if (backlogNanos > task.patienceNanos() && lagOffsets() > 0) {
             problems.add(String.format(

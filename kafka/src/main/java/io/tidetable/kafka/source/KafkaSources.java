@@ -1,10 +1,10 @@
 package io.tidetable.kafka.source;
 
-import io.tidetable.kafka.common.Deal;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.common.Deal;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.record.FieldCensus;

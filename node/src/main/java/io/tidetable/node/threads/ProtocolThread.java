@@ -1,6 +1,5 @@
 package io.tidetable.node.threads;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -10,6 +9,7 @@ import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Transport;
 import io.tidetable.node.trace.EpochTrace;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

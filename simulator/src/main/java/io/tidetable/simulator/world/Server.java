@@ -88,9 +88,9 @@ public final class Server {
         public long sendDelayNanos;
 
         /** How many times the processor time of a usual node it uses. */
-    public int processorUse = 1;
+        public int processorUse = 1;
 
-    public int workSlowdown = 1;
+        public int workSlowdown = 1;
         public TaskOrder taskOrder = TaskOrder.AS_POSTED;
 
         /** Added to each task of a standby, which runs on time that no other work wants. */

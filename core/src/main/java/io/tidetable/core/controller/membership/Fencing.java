@@ -1,10 +1,10 @@
 package io.tidetable.core.controller.membership;
 
-import io.tidetable.core.controller.health.LoneSilence;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.FailureDetector;
 import io.tidetable.core.controller.health.HealthSignal;
 import io.tidetable.core.controller.health.HeartbeatTracker;
+import io.tidetable.core.controller.health.LoneSilence;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
@@ -83,7 +83,12 @@ public final class Fencing {
     /** When each node was last seen to be on its way back from a restart. */
     private final Map<String, Long> returningNanos = new HashMap<>();
 
-    public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector, LoneSilence lone, Probation probation) {
+    public Fencing(
+            LeaderContext context,
+            HeartbeatTracker tracker,
+            FailureDetector detector,
+            LoneSilence lone,
+            Probation probation) {
         this.lone = lone;
         this.probation = probation;
         this.context = context;

@@ -1,12 +1,12 @@
 package io.tidetable.core.controller.membership;
 
-import java.util.stream.LongStream;
-import java.util.function.LongConsumer;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Proposal;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,5 @@
 package io.tidetable.core.controller.placement;
 
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.TemporaryReplica;
@@ -10,9 +8,11 @@ import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Gives nodes that were fenced, or have restarted, their places back as they catch up. One that has kept a partition's rows gets the very place that it had. */
 final class Returns {

@@ -58,6 +58,7 @@ class LateAnswersTest {
     private static ToController.Vitals waitingForDisk(Peer node, long millis, long writtenBytes) {
         var late = new ToController.Stall(node, TimeUnit.MILLISECONDS.toNanos(millis));
         var waited = new ToController.Waited(List.of(late), 0, writtenBytes);
-        return new ToController.Vitals(0, 0, ToController.Cores.NONE, waited, 0, false, false, List.of(), RowBudget.NONE, 0);
+        return new ToController.Vitals(
+                0, 0, ToController.Cores.NONE, waited, 0, false, false, List.of(), RowBudget.NONE, 0);
     }
 }

@@ -54,6 +54,15 @@ class SlowSyncsTest {
         var waits = new Waits(Tuning.DEFAULTS, 0);
         waits.tried(node, 0, Tuning.DEFAULTS.roundNanos(), millis * MILLI);
         return new ToController.Vitals(
-                0, 0, ToController.Cores.NONE, waits.report(0, millis * MILLI), 0, false, false, List.of(), RowBudget.NONE, 0);
+                0,
+                0,
+                ToController.Cores.NONE,
+                waits.report(0, millis * MILLI),
+                0,
+                false,
+                false,
+                List.of(),
+                RowBudget.NONE,
+                0);
     }
 }
