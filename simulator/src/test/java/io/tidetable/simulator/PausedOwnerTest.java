@@ -28,7 +28,7 @@ class PausedOwnerTest extends Script {
     private long offset;
 
     PausedOwnerTest() {
-        super(Mode.FAULTS, setup(6, 6, 2, true));
+        super(Mode.FAULTS, withRareCheckpoints(6, 6));
     }
 
     @BeforeEach
@@ -56,6 +56,8 @@ class PausedOwnerTest extends Script {
     @Test
     void itsNextCheckpointIsADeltaWithTheHeirsChanges() {
         long base = state.checkpoints(partition).base();
+        // After so long a silence it stays out for some seconds, in which a mere standby would forget the deletions.
+        world.timeline.runFor(3 * SECOND);
         changeAndDelete();
 
         comeBack();
@@ -101,7 +103,7 @@ class PausedOwnerTest extends Script {
     }
 
     private void changeAndDelete() {
-        send(rows.subList(0, 1), Ledger.CLOSES_ACCOUNT);
+        send(rows.subList(5, 25), Ledger.CLOSES_ACCOUNT);
         send(rows.subList(1, 2), 2);
     }
 
@@ -115,7 +117,7 @@ class PausedOwnerTest extends Script {
     }
 
     private void awaitCheckpoint() {
-        within(20, () -> {
+        within(40, () -> {
             Checkpoints recorded = state.checkpoints(partition);
             return recorded.newest() == state.head(partition);
         });
@@ -126,11 +128,11 @@ class PausedOwnerTest extends Script {
         restartAll();
 
         assertThat(firstRows()).containsExactlyElementsOf(before);
-        assertThat(before.getFirst()).isEmpty();
+        assertThat(before.get(5)).isEmpty();
     }
 
     private List<byte[]> firstRows() {
-        return rows.subList(0, 5).stream()
+        return rows.subList(0, 25).stream()
                 .map(key -> ((Reply.Row) read(key, state.committed())).row())
                 .toList();
     }

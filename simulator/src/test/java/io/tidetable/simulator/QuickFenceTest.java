@@ -36,8 +36,9 @@ class QuickFenceTest extends Script {
         serve();
         world.dice.endLongDelays();
         trial.clients.startProducers(8, 0);
+        Server taker = leader();
         world.timeline.every(100 * MILLI, () -> {
-            if (sending) ask(leader(), move(events++));
+            if (sending) ask(taker, move(events++));
         });
         world.timeline.runFor(15 * SECOND);
         followers = world.servers.stream()
@@ -129,7 +130,11 @@ class QuickFenceTest extends Script {
         alert();
         world.control.depose();
         world.timeline.runFor(5 * SECOND);
-        follower().setPaused(true);
+        followers.stream()
+                .filter(server -> !server.equals(leader()))
+                .findFirst()
+                .orElseThrow()
+                .setPaused(true);
 
         assertThat(isAnyFencedWithin(300)).isTrue();
     }
