@@ -75,7 +75,7 @@ class PausedReaderTest extends KafkaFixture {
     }
 
     static void signal(String name, LocalNode node) throws IOException, InterruptedException {
-        Process kill = new ProcessBuilder("kill", "-" + name, Long.toString(node.pid())).start();
+        Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.pid()).start();
         assertThat(kill.waitFor()).isZero();
     }
 }
