@@ -1,5 +1,14 @@
 package io.tidetable.system.derived;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import static org.awaitility.Awaitility.await;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Listing;
+import io.tidetable.client.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.EventBatch;
@@ -94,6 +103,41 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
                             (key, row) -> rows.put(new String(key, StandardCharsets.UTF_8), value.apply(row))));
             return rows;
         });
+    }
+
+    /** The keys of all pages. */
+    List<String> keys(Query query) {
+        List<String> keys = new ArrayList<>();
+        long cursor = Listing.NO_CURSOR;
+        do {
+            Listing page = client.session().query(query.sync().after(cursor));
+            page.rows().forEach(entry -> keys.add(new String(entry.key(), StandardCharsets.UTF_8)));
+            cursor = page.cursor();
+        } while (cursor != Listing.NO_CURSOR);
+        return keys;
+    }
+
+    void awaitFilled() {
+        await().atMost(PATIENCE).until(() -> client.job(job).withSnapshot(Snapshot::unfinishedFills).isEmpty());
+    }
+
+    /** Holds the table of teams, the index and the ranking to the members' rows, and those rows' windows to that count of moves. */
+    void check(int rows, IntToLongFunction moves) {
+        record Member(String team, long score, long moves) {}
+        Map<String, Member> all = await().atMost(PATIENCE).until(
+                () -> scan(TABLE, row -> new Member(row.getString("team").intern(), row.getLong("score"), row.getLong("moves_1h"))),
+                found -> found.size() == rows && IntStream.range(0, rows).allMatch(number -> found.get("m" + number).moves == moves.applyAsLong(number)));
+        Map<String, List<String>> teams = all.keySet().stream().sorted().collect(Collectors.groupingBy(key -> all.get(key).team));
+        Map<String, Long> sizes = scan("teams", row -> row.getLong("size"));
+        assertThat(sizes.keySet()).hasSameSizeAs(teams.keySet());
+        teams.forEach((team, keys) -> assertThat(sizes.get(team)).isEqualTo(keys.size()));
+        Query scores = Query.of(TABLE).fields("score");
+        for (String team : teams.keySet().stream().sorted().limit(2).toList()) {
+            List<String> keys = teams.get(team);
+            assertThat(keys(scores.by("team:" + team).limit(1000))).isEqualTo(keys);
+            assertThat(keys(scores.where("team:" + team).orderBy("-score").limit(20)))
+                    .isEqualTo(keys.stream().sorted(Comparator.comparingLong(key -> -all.get(key).score)).limit(20).toList());
+        }
     }
 
     /** Lineage leaves out the start that neighbouring strings share, so seek the rest of a text whose first character is its own. */

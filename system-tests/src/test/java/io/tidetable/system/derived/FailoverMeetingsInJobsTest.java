@@ -1,0 +1,8 @@
+package io.tidetable.system.derived;
+
+
+class FailoverMeetingsInJobsTest extends FailoverMeetings {
+    FailoverMeetingsInJobsTest() {
+        super("club");
+    }
+}

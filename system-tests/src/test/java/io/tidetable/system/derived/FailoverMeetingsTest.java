@@ -1,0 +1,8 @@
+package io.tidetable.system.derived;
+
+
+class FailoverMeetingsTest extends FailoverMeetings {
+    FailoverMeetingsTest() {
+        super("main");
+    }
+}

@@ -1,7 +1,0 @@
-package io.tidetable.system.derived;
-
-class MeetingsInMainTest extends Meetings {
-    MeetingsInMainTest() {
-        super("main");
-    }
-}

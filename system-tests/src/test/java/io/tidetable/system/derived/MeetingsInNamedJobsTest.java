@@ -1,7 +1,0 @@
-package io.tidetable.system.derived;
-
-class MeetingsInNamedJobsTest extends Meetings {
-    MeetingsInNamedJobsTest() {
-        super("club");
-    }
-}

@@ -1,0 +1,8 @@
+package io.tidetable.system.derived;
+
+
+class RestoreMeetingsInJobsTest extends RestoreMeetings {
+    RestoreMeetingsInJobsTest() {
+        super("club");
+    }
+}

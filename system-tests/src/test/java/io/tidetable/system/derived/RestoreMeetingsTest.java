@@ -1,0 +1,8 @@
+package io.tidetable.system.derived;
+
+
+class RestoreMeetingsTest extends RestoreMeetings {
+    RestoreMeetingsTest() {
+        super("main");
+    }
+}
