@@ -1,6 +1,5 @@
 package io.tidetable.system.derived;
 
-
 class FailoverMeetingsInJobsTest extends FailoverMeetings {
     FailoverMeetingsInJobsTest() {
         super("club");

@@ -1,6 +1,5 @@
 package io.tidetable.system.derived;
 
-
 class FailoverMeetingsTest extends FailoverMeetings {
     FailoverMeetingsTest() {
         super("main");

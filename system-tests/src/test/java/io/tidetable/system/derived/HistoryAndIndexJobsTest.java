@@ -120,9 +120,9 @@ class HistoryAndIndexJobsTest {
                         .asBoolean())
                 .isTrue();
         assertThat(redis("TT.HISTORY", table + ":ann"))
-                .contains("update, " + ban.account() + ", null, [email, , banned, 1]");
+                .contains("update, " + ban.account() + ", null, [email, , banned, true]");
         assertThat(redis("TT.ASOF", table + ":ann", "" + ban.timeMillis(), "banned"))
-                .endsWith("0, [banned, 1]]");
+                .endsWith("0, [banned, true]]");
     }
 
     @Test

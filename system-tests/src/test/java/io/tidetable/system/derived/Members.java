@@ -1,19 +1,14 @@
 package io.tidetable.system.derived;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntToLongFunction;
-import static org.awaitility.Awaitility.await;
-import io.tidetable.client.Snapshot;
-import io.tidetable.client.Listing;
-import io.tidetable.client.Query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
+import io.tidetable.client.Listing;
+import io.tidetable.client.Query;
 import io.tidetable.client.Row;
+import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.system.support.LedgerJob;
@@ -27,12 +22,17 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -118,16 +118,26 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
     }
 
     void awaitFilled() {
-        await().atMost(PATIENCE).until(() -> client.job(job).withSnapshot(Snapshot::unfinishedFills).isEmpty());
+        await().atMost(PATIENCE)
+                .until(() ->
+                        client.job(job).withSnapshot(Snapshot::unfinishedFills).isEmpty());
     }
 
     /** Holds the table of teams, the index and the ranking to the members' rows, and those rows' windows to that count of moves. */
     void check(int rows, IntToLongFunction moves) {
         record Member(String team, long score, long moves) {}
-        Map<String, Member> all = await().atMost(PATIENCE).until(
-                () -> scan(TABLE, row -> new Member(row.getString("team").intern(), row.getLong("score"), row.getLong("moves_1h"))),
-                found -> found.size() == rows && IntStream.range(0, rows).allMatch(number -> found.get("m" + number).moves == moves.applyAsLong(number)));
-        Map<String, List<String>> teams = all.keySet().stream().sorted().collect(Collectors.groupingBy(key -> all.get(key).team));
+        Map<String, Member> all = await().atMost(PATIENCE)
+                .until(
+                        () -> scan(
+                                TABLE,
+                                row -> new Member(
+                                        row.getString("team").intern(), row.getLong("score"), row.getLong("moves_1h"))),
+                        found -> found.size() == rows
+                                && IntStream.range(0, rows)
+                                        .allMatch(
+                                                number -> found.get("m" + number).moves == moves.applyAsLong(number)));
+        Map<String, List<String>> teams =
+                all.keySet().stream().sorted().collect(Collectors.groupingBy(key -> all.get(key).team));
         Map<String, Long> sizes = scan("teams", row -> row.getLong("size"));
         assertThat(sizes.keySet()).hasSameSizeAs(teams.keySet());
         teams.forEach((team, keys) -> assertThat(sizes.get(team)).isEqualTo(keys.size()));
@@ -136,7 +146,10 @@ record Members(LocalCluster cluster, Tidetable client, String job) implements Au
             List<String> keys = teams.get(team);
             assertThat(keys(scores.by("team:" + team).limit(1000))).isEqualTo(keys);
             assertThat(keys(scores.where("team:" + team).orderBy("-score").limit(20)))
-                    .isEqualTo(keys.stream().sorted(Comparator.comparingLong(key -> -all.get(key).score)).limit(20).toList());
+                    .isEqualTo(keys.stream()
+                            .sorted(Comparator.comparingLong(key -> -all.get(key).score))
+                            .limit(20)
+                            .toList());
         }
     }
 

@@ -1,26 +1,26 @@
 package io.tidetable.system.derived;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.History;
+import io.tidetable.client.Query;
+import io.tidetable.client.ReadSet;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Selection;
+import io.tidetable.client.Session;
+import io.tidetable.client.Watch;
 import io.tidetable.tools.cluster.LocalNode;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.List;
-import io.tidetable.client.Watch;
-import io.tidetable.client.Session;
-import io.tidetable.client.Selection;
-import io.tidetable.client.RowKey;
-import io.tidetable.client.Row;
-import io.tidetable.client.ReadSet;
-import io.tidetable.client.Query;
-import io.tidetable.client.History;
-import io.tidetable.client.Futures;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Where histories, indexes, new derived tables, windows and watches meet an erasure and a restore. */
 @Timeout(300)
@@ -60,13 +60,17 @@ abstract class RestoreMeetings {
             Session session = restored.client().session();
 
             restored.check(ROWS, _ -> 1);
-            assertThat(restored.keys(Query.of(Members.TABLE).by("email:one@example.com"))).containsExactly("m1");
-            assertThat(session.history(RowKey.of(Members.TABLE, "m1")).changes()).extracting(History.Change::account).containsExactly("admin");
+            assertThat(restored.keys(Query.of(Members.TABLE).by("email:one@example.com")))
+                    .containsExactly("m1");
+            assertThat(session.history(RowKey.of(Members.TABLE, "m1")).changes())
+                    .extracting(History.Change::account)
+                    .containsExactly("admin");
             // The old cluster's epochs mean nothing here, so its watches start again.
             assertThatThrownBy(() -> restored.client().session(token)).hasMessageContaining("cluster");
             try (Watch watch = session.watch(new ReadSet().add(Selection.of(Members.TABLE, "moves_1h"), "m0"))) {
                 assertThat(nextRow(watch).getLong("moves_1h")).isOne();
-                for (int step = 1; step <= 8; step++) restored.move(IntStream.of(1, 2), _ -> "team0", START + step * HOUR / 6);
+                for (int step = 1; step <= 8; step++)
+                    restored.move(IntStream.of(1, 2), _ -> "team0", START + step * HOUR / 6);
                 assertThat(nextRow(watch).getLong("moves_1h")).isZero();
             }
             restored.check(ROWS, number -> number == 1 || number == 2 ? 6 : 0);
@@ -82,7 +86,8 @@ abstract class RestoreMeetings {
         try (Watch watch = session.watch(new ReadSet().add(Selection.all(Members.TABLE), ERASED))) {
             assertThat(nextRow(watch)).isNotNull();
 
-            assertThat(members.run("erase", Members.TABLE, ERASED).json().get("kept_in")).isEmpty();
+            assertThat(members.run("erase", Members.TABLE, ERASED).json().get("kept_in"))
+                    .isEmpty();
 
             assertThat(nextRow(watch)).isNull();
         }
@@ -92,6 +97,10 @@ abstract class RestoreMeetings {
     }
 
     private static Row nextRow(Watch watch) {
-        return Stream.generate(watch::next).flatMap(event -> event.changes().stream()).findFirst().orElseThrow().row();
+        return Stream.generate(watch::next)
+                .flatMap(event -> event.changes().stream())
+                .findFirst()
+                .orElseThrow()
+                .row();
     }
 }

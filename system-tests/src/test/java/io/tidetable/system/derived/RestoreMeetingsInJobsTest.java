@@ -1,6 +1,5 @@
 package io.tidetable.system.derived;
 
-
 class RestoreMeetingsInJobsTest extends RestoreMeetings {
     RestoreMeetingsInJobsTest() {
         super("club");

@@ -1,6 +1,5 @@
 package io.tidetable.system.derived;
 
-
 class RestoreMeetingsTest extends RestoreMeetings {
     RestoreMeetingsTest() {
         super("main");
