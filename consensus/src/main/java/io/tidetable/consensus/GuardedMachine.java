@@ -29,11 +29,16 @@ record GuardedMachine(ControlLog.Machine machine, Consumer<Throwable> onFailure)
     }
 
     @Override
+    public ControlLog.Machine copy() {
+        return guard(machine::copy);
+    }
+
+    @Override
     public Set<String> retired() {
         return machine.retired();
     }
 
-    private byte[] guard(Supplier<byte[]> work) {
+    private <T> T guard(Supplier<T> work) {
         try {
             return work.get();
         } catch (RuntimeException e) {

@@ -133,8 +133,8 @@ final class FailoverTest {
             AtomicBoolean leads = new AtomicBoolean();
             ControlLog.Listener listener = new ControlLog.Listener() {
                 @Override
-                public void leading(byte[] snapshot) {
-                    told.restore(snapshot);
+                public void leading(ControlLog.Machine copy) {
+                    told.restore(copy.snapshot());
                     leads.set(true);
                 }
 

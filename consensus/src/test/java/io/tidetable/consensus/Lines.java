@@ -45,6 +45,13 @@ public final class Lines implements ControlLog.Machine {
     }
 
     @Override
+    public Lines copy() {
+        Lines copy = new Lines();
+        copy.lines.addAll(lines);
+        return copy;
+    }
+
+    @Override
     public void restore(byte[] snapshot) {
         lines.clear();
         new String(snapshot, StandardCharsets.UTF_8).lines().forEach(lines::add);

@@ -49,10 +49,10 @@ final class TestNode implements ControlLog.Listener, AutoCloseable {
     }
 
     @Override
-    public void leading(byte[] snapshot) {
+    public void leading(ControlLog.Machine copy) {
         if (leading) fatal.complete(new AssertionError("leading twice"));
         leading = true;
-        state.restore(snapshot);
+        state.restore(copy.snapshot());
         history.accept(state.lines());
     }
 

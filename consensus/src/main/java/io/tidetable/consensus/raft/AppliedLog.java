@@ -80,7 +80,7 @@ final class AppliedLog extends BaseStateMachine {
         if (session == null || getLastAppliedTermIndex().getTerm() != session.term) leadership.end();
         else {
             leadership.endUnless(session.term);
-            if (leadership.awaitsSession()) leadership.begin(session, machine.snapshot());
+            if (leadership.awaitsSession()) leadership.begin(session, machine.copy());
         }
     }
 

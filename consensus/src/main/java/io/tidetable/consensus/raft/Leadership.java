@@ -63,11 +63,11 @@ public final class Leadership {
         return session.equals(current);
     }
 
-    synchronized void begin(Session session, byte[] snapshot) {
+    synchronized void begin(Session session, ControlLog.Machine copy) {
         current = session;
         tell(listener -> {
             hear(session);
-            listener.leading(snapshot);
+            listener.leading(copy);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.consensus.raft;
 
+import io.tidetable.consensus.Lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.spi.cluster.ControlLog;
@@ -57,7 +58,7 @@ final class LeadershipTest implements ControlLog.Listener {
         leadership.begin(
                 new Leadership.Session(
                         term, (session, record) -> proposedInTerms.add(session.term), _ -> OptionalLong.empty()),
-                new byte[0]);
+                new Lines());
     }
 
     private void drain() {
@@ -65,7 +66,7 @@ final class LeadershipTest implements ControlLog.Listener {
     }
 
     @Override
-    public void leading(byte[] snapshot) {
+    public void leading(ControlLog.Machine copy) {
         heard.add("leading");
     }
 

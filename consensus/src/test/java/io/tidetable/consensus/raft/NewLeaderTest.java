@@ -100,8 +100,8 @@ class NewLeaderTest {
     /** Commits one record after another, as the controller does with epochs. */
     private final class Proposer implements ControlLog.Listener {
         @Override
-        public void leading(byte[] snapshot) {
-            committed(snapshot);
+        public void leading(ControlLog.Machine copy) {
+            committed(copy.snapshot());
         }
 
         @Override

@@ -74,11 +74,11 @@ final class Controller {
     private final AdminService admin;
     private final StatusReporter statusReporter;
     private final Outage outage;
+    private final StateTransfers transfers;
     private final PatienceCopies patienceCopies;
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
     private ToMember.@Nullable Decided inFlight;
-    private List<ToMember.State> image = List.of();
     private long activationsDueNanos;
     private long proposedNanos;
     private boolean installed;
@@ -115,6 +115,7 @@ final class Controller {
         unloaded = new UnloadedPartitions(context, tracker);
         statusReporter = new StatusReporter(context, tracker, freshness);
         outage = new Outage(context, lone::failedOver);
+        transfers = new StateTransfers(context);
     }
 
     private boolean mayStart(int members) {
@@ -181,6 +182,7 @@ final class Controller {
         patienceCopies.follow();
         admissions.review();
         coordinator.decided(proposal);
+        transfers.decided(proposal);
         admin.decided();
         outage.decided(proposal);
         if (!installed) {
@@ -238,7 +240,7 @@ final class Controller {
             }
             case ToController.PoolsRead _ -> leases.poolsRead();
             case ToController.Senders senders -> missing.heard(from, senders);
-            case ToController.WantState _ -> image().forEach(part -> context.send(from, part));
+            case ToController.WantState(long cluster, long version) -> transfers.asked(from, cluster == state.cluster() ? version : 0);
             case ToController.Heartbeat heartbeat -> {
                 boolean urgent = heard(from, heartbeat);
                 leases.renew(from);
@@ -287,14 +289,6 @@ final class Controller {
             case ToController.Forward forward -> admin.request(from, forward);
         }
         step();
-    }
-
-    private List<ToMember.State> image() {
-        if (image.isEmpty() || image.getFirst().version() != state.version())
-            image = SnapshotPart.cut(state.snapshot(), context.tuning().chunkBytes()).stream()
-                    .map(part -> new ToMember.State(state.version(), part))
-                    .toList();
-        return image;
     }
 
     /** Proposes the most pressing thing, or else moves the epoch coordinator on. */

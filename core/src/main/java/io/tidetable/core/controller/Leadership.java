@@ -34,10 +34,8 @@ public final class Leadership implements ControlLog.Listener {
     }
 
     @Override
-    public void leading(byte[] snapshot) {
-        ClusterState state = new ClusterState();
-        state.restore(snapshot);
-        takeLead(state);
+    public void leading(ControlLog.Machine copy) {
+        takeLead((ClusterState) copy);
     }
 
     private void takeLead(ClusterState state) {
@@ -52,7 +50,7 @@ public final class Leadership implements ControlLog.Listener {
         if (controller == null) return;
         LeaderContext context = controller.context();
         Proposal proposal = Proposal.CODEC.decode(record);
-        if (!context.state().apply(proposal)) return;
+        if (!context.state().applyAndKeep(proposal)) return;
         // A proposal from an earlier lead has committed late, and voided ours.
         if (!controller.decided(proposal)) takeLead(context.state());
     }

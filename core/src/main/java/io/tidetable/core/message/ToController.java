@@ -51,8 +51,9 @@ public sealed interface ToController extends Message {
     @Tag(0x5e3c)
     record PoolsRead() implements ToController {}
 
+    /** The sender cannot follow the last decision, since its state has only that version. */
     @Tag(0x2c41)
-    record WantState() implements ToController {}
+    record WantState(long cluster, long version) implements ToController {}
 
     /**
      * @param sentNanos the sender's clock

@@ -35,6 +35,11 @@ public sealed interface ToMember extends FromController {
             return new Decided(proposal.withInput(List.of()), PackedInput.pack(proposal.input(), before), false);
         }
 
+        /** For when the state of its base version is no longer at hand, so that the input cannot be packed. */
+        public static Decided whole(Proposal proposal) {
+            return new Decided(proposal, new byte[0], false);
+        }
+
         /** For the owners that have prepared the epoch of that opening. */
         public Decided after(ToExecutor.Opening opening) {
             return Arrays.equals(input, opening.input()) ? new Decided(proposal, new byte[0], true) : this;
@@ -46,7 +51,7 @@ public sealed interface ToMember extends FromController {
         }
 
         public Proposal unpack(ClusterState before) {
-            return proposal.withInput(PackedInput.unpack(input, before));
+            return input.length == 0 ? proposal : proposal.withInput(PackedInput.unpack(input, before));
         }
     }
 

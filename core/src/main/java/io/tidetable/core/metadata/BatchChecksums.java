@@ -22,6 +22,10 @@ final class BatchChecksums {
         count += checksums;
     }
 
+    int count() {
+        return count;
+    }
+
     void clear() {
         count = 0;
     }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterState implements ControlLog.Machine {
     public static final int MAX_STREAMS = 1_000_000;
+    private static final int KEPT_PROPOSALS = 8;
 
     Format format = Format.FIRST_ROLLING;
     long version;
@@ -59,10 +60,34 @@ public final class ClusterState implements ControlLog.Machine {
     Layout layout;
 
     private @Nullable List<Integer> ownerPlaces;
+    private final List<Proposal> lastProposals = new ArrayList<>();
 
     @Override
     public void apply(byte[] record) {
-        apply(Proposal.CODEC.decode(record));
+        applyAndKeep(Proposal.CODEC.decode(record));
+    }
+
+    /** As {@link #apply(Proposal)}, for a state from which a controller may serve the {@link #lastProposals}. */
+    public boolean applyAndKeep(Proposal proposal) {
+        if (!apply(proposal)) return false;
+        if (lastProposals.size() == KEPT_PROPOSALS) lastProposals.removeFirst();
+        lastProposals.add(proposal);
+        return true;
+    }
+
+    /** Those that have led to this version, oldest first. They are no part of a snapshot. */
+    public List<Proposal> lastProposals() {
+        return List.copyOf(lastProposals);
+    }
+
+    /** The streams are shared, so their number hardly adds to the time. */
+    @Override
+    public ClusterState copy() {
+        ClusterState copy = new ClusterState();
+        copy.restore(StateImage.of(this, List.of()).encode());
+        copy.streams.copy(streams);
+        copy.lastProposals.addAll(lastProposals);
+        return copy;
     }
 
     /** Returns whether the proposal took effect. */
@@ -92,12 +117,13 @@ public final class ClusterState implements ControlLog.Machine {
 
     @Override
     public byte[] snapshot() {
-        return StateImage.of(this).encode();
+        return StateImage.of(this, streams.all()).encode();
     }
 
     @Override
     public void restore(byte[] snapshot) {
         StateImage.decode(snapshot).restore(this);
+        lastProposals.clear();
         layout = null;
         ownerPlaces = null;
     }
@@ -407,6 +433,11 @@ public final class ClusterState implements ControlLog.Machine {
 
     public List<StreamPosition> streams() {
         return streams.all();
+    }
+
+    /** Those of the {@link #streams} that have ever given late events which could not be refused. */
+    public List<StreamPosition> lateStreams() {
+        return streams.late();
     }
 
     /** Whether the partition has an active segment on three members. */

@@ -66,7 +66,7 @@ record StateImage(
 
     private static final NodeCodec<StateImage> CODEC = NodeCodec.of(StateImage.class);
 
-    static StateImage of(ClusterState state) {
+    static StateImage of(ClusterState state, List<StreamPosition> streams) {
         return new StateImage(
                 FORMAT,
                 state.version,
@@ -86,7 +86,7 @@ record StateImage(
                 List.of(state.partitions.placements),
                 List.of(state.partitions.checkpoints),
                 state.partitions.headList(),
-                state.streams.all(),
+                streams,
                 List.copyOf(state.nodes.decommissioned),
                 List.copyOf(state.nodes.fenced),
                 List.copyOf(state.nodes.fencedWithHistory),

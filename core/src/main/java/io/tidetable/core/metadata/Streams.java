@@ -21,9 +21,10 @@ final class Streams {
     private static final int IDLE_EPOCHS = 4096;
 
     private final List<StreamPosition> positions = new ArrayList<>();
-    private final Map<StreamId, Integer> numbers = new HashMap<>();
     private final BatchChecksums checksums = new BatchChecksums();
     private final BitSet prefixLengths = new BitSet();
+    private final BitSet late = new BitSet();
+    private StreamNumbers numbers = new StreamNumbers();
 
     StreamPosition get(StreamId stream) {
         StreamPosition own = own(stream);
@@ -48,13 +49,13 @@ final class Streams {
     }
 
     private StreamPosition own(StreamId stream) {
-        Integer number = numbers.get(stream);
-        return number != null ? positions.get(number) : StreamPosition.start(stream);
+        int number = numbers.of(stream);
+        return number >= 0 ? positions.get(number) : StreamPosition.start(stream);
     }
 
     /** -1 for a stream that has committed nothing. */
     int number(StreamId stream) {
-        return numbers.getOrDefault(stream, -1);
+        return numbers.of(stream);
     }
 
     /** By number. */
@@ -84,18 +85,38 @@ final class Streams {
         return position.withBatches(checksums.keep(position.batches(), added, positions.size() + 1));
     }
 
+    List<StreamPosition> late() {
+        return late.stream().mapToObj(positions::get).toList();
+    }
+
+    /** Call on an empty one. It looks at no position, since those never change. */
+    void copy(Streams other) {
+        positions.addAll(other.positions);
+        numbers = other.numbers.copy();
+        checksums.changeBy(other.checksums.count());
+        prefixLengths.or(other.prefixLengths);
+        late.or(other.late);
+    }
+
     void restore(List<StreamPosition> all) {
         positions.clear();
-        numbers.clear();
+        numbers = new StreamNumbers();
+        late.clear();
         checksums.clear();
         prefixLengths.clear();
         all.forEach(this::put);
     }
 
     private void put(StreamPosition position) {
-        Integer number = numbers.putIfAbsent(position.stream(), positions.size());
-        if (number == null) positions.add(position);
-        else checksums.changeBy(-positions.set(number, position).batches().size());
+        int number = numbers.of(position.stream());
+        if (number < 0) {
+            number = positions.size();
+            numbers.add(position.stream(), number);
+            positions.add(position);
+        } else {
+            checksums.changeBy(-positions.set(number, position).batches().size());
+        }
+        late.set(number, position.time().reportedLateMillis() != 0);
         checksums.changeBy(position.batches().size());
         if (isClosure(position)) prefixLengths.set(position.stream().name().length() - 1);
     }

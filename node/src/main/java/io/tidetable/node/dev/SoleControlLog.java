@@ -80,8 +80,8 @@ public final class SoleControlLog implements ControlLog.Owned {
     }
 
     private void lead() {
-        byte[] snapshot = machine.snapshot();
-        tell(listener -> listener.leading(snapshot));
+        Machine copy = machine.copy();
+        tell(listener -> listener.leading(copy));
     }
 
     private void tell(Consumer<Listener> news) {

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.world;
 
+import java.util.Arrays;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.Node;
@@ -56,6 +57,13 @@ public final class ControlGroup {
         return snapshot;
     }
 
+    /** Taking one also checks it against the machine's snapshot. */
+    ControlLog.Machine copy() {
+        ControlLog.Machine copy = machine.copy();
+        if (!Arrays.equals(copy.snapshot(), snapshot())) throw new IllegalStateException("the machine's copy differs");
+        return copy;
+    }
+
     public void stall(long nanos) {
         stalledUntil = world.now() + nanos;
     }
@@ -64,7 +72,7 @@ public final class ControlGroup {
     public void confuse() {
         if (leader == null || !voters.hasQuorum(leader)) return;
         strand();
-        leader.lead(snapshot());
+        leader.lead(copy());
     }
 
     /** From now on a deposed leader believes for that much longer that it leads. */
@@ -131,7 +139,7 @@ public final class ControlGroup {
         leader = world.dice.pick(others.isEmpty() ? electable : others);
         world.trace.note(leader.server + " leads");
         world.trace.count("elections", 1);
-        leader.lead(snapshot());
+        leader.lead(copy());
     }
 
     private void scheduleCommit() {

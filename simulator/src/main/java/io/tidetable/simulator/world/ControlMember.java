@@ -35,7 +35,7 @@ final class ControlMember implements ControlLog {
         this.listener = listener;
         this.executor = executor;
         believesItLeads = false;
-        if (group().leads(this)) lead(group().snapshot());
+        if (group().leads(this)) lead(group().copy());
     }
 
     @Override
@@ -98,7 +98,7 @@ final class ControlMember implements ControlLog {
         return equals(server.member());
     }
 
-    void lead(byte[] snapshot) {
+    void lead(Machine copy) {
         follow();
         believesItLeads = true;
         Lead lead = new Lead();
@@ -106,7 +106,7 @@ final class ControlMember implements ControlLog {
         confirm();
         tell(to -> {
             heard = lead;
-            to.leading(snapshot);
+            to.leading(copy);
         });
     }
 

@@ -30,7 +30,7 @@ public final class SourceWatermarks {
     public SourceWatermarks(ClusterState state) {
         this.state = state;
         lastMillis = state.committedMillis();
-        state.streams().forEach(position -> note(position.stream(), position.time()));
+        state.lateStreams().forEach(position -> note(position.stream(), position.time()));
     }
 
     /** As of the last commit. None until this controller has made one. */

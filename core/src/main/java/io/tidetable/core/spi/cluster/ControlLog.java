@@ -19,6 +19,9 @@ public interface ControlLog {
 
         void restore(byte[] snapshot);
 
+        /** An equal machine, which another thread may use. */
+        Machine copy();
+
         /** The nodes that the log has retired. An older ledger did not keep their names. */
         Set<String> retired();
     }
@@ -27,8 +30,8 @@ public interface ControlLog {
     interface Owned extends ControlLog, Closeable {}
 
     interface Listener {
-        /** This node leads. The snapshot holds every record committed so far. */
-        void leading(byte[] snapshot);
+        /** This node leads. The copy of the voter's machine holds every record committed so far. */
+        void leading(Machine copy);
 
         /** The next committed record, whoever proposed it. Only while leading. */
         void committed(byte[] record);
