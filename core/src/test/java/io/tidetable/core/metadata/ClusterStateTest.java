@@ -105,7 +105,7 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
     @Test
     void aMoveThatAnOlderFormatDidNotRecordNeedsEveryNode() {
         moveAFollowerFromN3ToN4();
-        byte[] newest = Codec.of(StateImage.class, Format.V5).encode(StateImage.of(state));
+        byte[] newest = Codec.of(StateImage.class, Format.V5).encode(StateImage.of(state, state.streams()));
         int moveBytes =
                 Codec.of(Moves.Move.class).size(state.partitions.moves.all().getFirst());
         byte[] older = Arrays.copyOf(newest, newest.length - 5 - moveBytes);
