@@ -1,5 +1,8 @@
 package io.tidetable.simulator;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.tidetable.core.message.Mail;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.message.Message;
@@ -46,6 +49,8 @@ final class Phases implements Watcher {
         /** By node, or by arrival where the controller is the receiver. */
         final Map<Phase, Map<Object, Long>> ends = new EnumMap<>(Phase.class);
 
+        final Set<Server> deputies = new HashSet<>();
+
         Epoch(long tickNanos) {
             this.tickNanos = tickNanos;
         }
@@ -69,6 +74,7 @@ final class Phases implements Watcher {
             ticked = new Epoch(tick.sentNanos() - world.control.leader().orElse(from).clockOffsetNanos);
             byTick.put(tick.tick(), ticked);
         }
+        if (message instanceof Mail.ToRow && ticked != null) ticked.deputies.add(to);
         if (message instanceof ToExecutor.Opening) open = ticked;
         if (message instanceof ToExecutor.Shuffles) note(open, Phase.FIRST_ROUND, from);
     }
@@ -102,6 +108,15 @@ final class Phases implements Watcher {
         committed.add(open);
         epochMillis.add((world.now() - open.tickNanos) / MILLI);
         open = null;
+    }
+
+    boolean isOpen() {
+        return open != null;
+    }
+
+    /** Whether it has been one since the last tick. */
+    boolean isDeputy(Server server) {
+        return ticked != null && ticked.deputies.contains(server);
     }
 
     /** The time from tick to commit, for each epoch since the last call. */

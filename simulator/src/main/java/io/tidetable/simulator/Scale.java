@@ -1,5 +1,8 @@
 package io.tidetable.simulator;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
@@ -33,7 +36,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Counts what a large cluster sends, with default limits, and times its epochs: idle, with events, with updates too, and
- * when a node dies. The streams are spread over the nodes. Updates come at Tidewater's rate, since their packets depend on it.
+ * under faults. The streams are spread over the nodes. Updates come at Tidewater's rate, since their packets depend on it.
  */
 final class Scale implements Caller, AutoCloseable {
     /** @param events in one epoch */
@@ -63,7 +66,7 @@ final class Scale implements Caller, AutoCloseable {
         var delays = new Setup.Delays(300 * MICRO, 300 * MICRO, MILLI, 2 * MILLI);
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
         var setup =
-                new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
+                new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false).withDeputiesAbove(Integer.getInteger("deputiesAbove", Tuning.DEFAULTS.deputiesAbove()));
         world = new World(
                 dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0, Extra.NONE)), null);
         Epochs epochs = new Epochs(world);
@@ -107,6 +110,38 @@ final class Scale implements Caller, AutoCloseable {
         world.servers.getLast().kill();
         awaitEpochs(1);
         meter.take(1).print(out, "from a kill to the next epoch, " + (world.now() - start) / MILLI + " ms");
+        out.printf(Locale.ROOT, "%nms from a fault at an opening to the next commit%n");
+        strike(out, "a node pauses for 300 ms", this::ordinaryNode, this::pause);
+        strike(out, "a deputy pauses for 300 ms", this::deputy, this::pause);
+        strike(out, "a node dies", this::ordinaryNode, Server::kill);
+        strike(out, "a deputy dies", this::deputy, Server::kill);
+        strike(out, "the controller dies", world.control::leader, Server::kill);
+    }
+
+    private void strike(PrintStream out, String fault, Supplier<Optional<Server>> choice, Consumer<Server> harm) {
+        awaitEpochs(2);
+        await(phases::isOpen);
+        choice.get().ifPresent(victim -> {
+            long start = world.now();
+            harm.accept(victim);
+            awaitEpochs(1);
+            out.printf(Locale.ROOT, "  %-44s %8d%n", fault, (world.now() - start) / MILLI);
+        });
+    }
+
+    private void pause(Server server) {
+        server.setPaused(true);
+        world.timeline.after(300 * MILLI, () -> server.setPaused(false));
+    }
+
+    private Optional<Server> deputy() {
+        return world.servers.reversed().stream().filter(phases::isDeputy).findFirst();
+    }
+
+    private Optional<Server> ordinaryNode() {
+        return world.servers.reversed().stream()
+                .filter(server -> server.running() && !phases.isDeputy(server))
+                .findFirst();
     }
 
     /** Starts the streams. The count includes any moves that even out a new cluster. */

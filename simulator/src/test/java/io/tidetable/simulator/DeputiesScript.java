@@ -31,7 +31,7 @@ abstract class DeputiesScript extends Script {
     private final Map<Server, List<Server>> deputies = new HashMap<>();
 
     DeputiesScript(int intervalMillis, int deputiesAbove) {
-        super(Mode.FAULTS, withDeputies(setup(NODES, 2 * NODES, 2, false), intervalMillis, deputiesAbove));
+        super(Mode.FAULTS, setup(NODES, 2 * NODES, 2, false).withInterval(intervalMillis).withDeputiesAbove(deputiesAbove));
         world.watch(new Watcher() {
             @Override
             public void carried(Server from, Server to, Message message) {
@@ -82,39 +82,5 @@ abstract class DeputiesScript extends Script {
         return world.servers.stream()
                 .filter(server -> !excepted.contains(server))
                 .toList();
-    }
-
-    private static Setup withDeputies(Setup usual, int intervalMillis, int deputiesAbove) {
-        Tuning was = usual.tuning();
-        var tuning = new Tuning(
-                was.suspectAfter(),
-                was.stallAfter(),
-                was.updateLinger(),
-                was.exactBatches(),
-                was.rangeBytes(),
-                was.epochBytes(),
-                was.backlogBytes(),
-                was.pendingUpdateBytes(),
-                was.keyLifetime(),
-                was.readableEpochs(),
-                was.replayDebt(),
-                was.checkpointAge(),
-                was.lineageBytes(),
-                was.chunkBytes(),
-                was.bulkBytesPerSecond(),
-                was.followerSpread(),
-                deputiesAbove,
-                was.standbys(),
-                was.balance());
-        return new Setup(
-                usual.nodes(),
-                usual.seeds(),
-                usual.partitions(),
-                intervalMillis,
-                tuning,
-                usual.sizes(),
-                usual.blockBytes(),
-                usual.delays(),
-                usual.encoded());
     }
 }

@@ -70,7 +70,7 @@ public record Tuning(
             1 << 20,
             64L << 20,
             6,
-            100,
+            48,
             true,
             true);
 

@@ -33,7 +33,7 @@ import java.util.Set;
  */
 public final class Dispatch {
     /** When the controller itself was cut off, all members are overdue. It could not keep up if all of them stayed bypassed. */
-    private static final int MOST_BYPASSED = Tuning.DEFAULTS.deputiesAbove();
+    private static final int MOST_BYPASSED = 100;
 
     private final Peer self;
     private final Tuning tuning;

@@ -33,6 +33,34 @@ public record Setup(
         return intervalMillis * MILLI;
     }
 
+    public Setup withInterval(int millis) {
+        return new Setup(nodes, seeds, partitions, millis, tuning, sizes, blockBytes, delays, encoded);
+    }
+
+    public Setup withDeputiesAbove(int deputiesAbove) {
+        var changed = new Tuning(
+                tuning.suspectAfter(),
+                tuning.stallAfter(),
+                tuning.updateLinger(),
+                tuning.exactBatches(),
+                tuning.rangeBytes(),
+                tuning.epochBytes(),
+                tuning.backlogBytes(),
+                tuning.pendingUpdateBytes(),
+                tuning.keyLifetime(),
+                tuning.readableEpochs(),
+                tuning.replayDebt(),
+                tuning.checkpointAge(),
+                tuning.lineageBytes(),
+                tuning.chunkBytes(),
+                tuning.bulkBytesPerSecond(),
+                tuning.followerSpread(),
+                deputiesAbove,
+                tuning.standbys(),
+                tuning.balance());
+        return new Setup(nodes, seeds, partitions, intervalMillis, changed, sizes, blockBytes, delays, encoded);
+    }
+
     /** @param ample whether limits and speeds must leave the load within capacity, as P6 assumes */
     public static Setup draw(Dice dice, boolean ample) {
         int nodes = dice.chance(0.85) ? dice.between(5, 7) : dice.between(8, 15);
