@@ -8,6 +8,8 @@ import java.util.concurrent.atomic.*;
 public class IdleStreams {
     static final AtomicLong longestNanos = new AtomicLong();
 
+    static final AtomicLong failures = new AtomicLong();
+
     public static void main(String[] args) throws Exception {
         var options = LocalCluster.Options.DEFAULTS.with("memory-limit", "4GiB");
         try (LocalCluster cluster = LocalCluster.start(Path.of(args[0]), options);
@@ -19,6 +21,7 @@ public class IdleStreams {
                 Producer producer = client.producer("events");
                 for (long last = System.nanoTime(); ; last = System.nanoTime()) {
                     producer.send(batch).join();
+                    if (System.nanoTime() - last > 600_000_000) System.out.println(java.time.Instant.now() + " " + (System.nanoTime() - last) / 1_000_000 + " ms");
                     longestNanos.accumulateAndGet(System.nanoTime() - last, Math::max);
                 }
             });
@@ -28,13 +31,14 @@ public class IdleStreams {
             for (int stream = 0; stream < Integer.parseInt(args[1]); stream++) {
                 room.acquire();
                 client.send("device-" + stream, 0, batch).whenComplete((_, failure) -> {
-                    if (failure != null) System.out.println(failure);
+                    if (failure != null) failures.incrementAndGet();
                     room.release();
                 });
             }
             room.acquire(20_000);
+            System.out.println(failures + " first batches failed");
             Thread.sleep(5_000);
-            for (int i = 0; i < 2; i++) kill(cluster, client, args[1] + " streams");
+            for (int i = 0; i < 3; i++) kill(cluster, client, args[1] + " streams");
         }
         System.exit(0);
     }

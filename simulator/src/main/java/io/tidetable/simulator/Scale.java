@@ -40,14 +40,17 @@ import java.util.function.BooleanSupplier;
  */
 final class Scale implements Caller, AutoCloseable {
     /** @param events in one epoch */
-    record Shape(int nodes, int partitions, int streams, int events) {}
+    record Shape(int nodes, int partitions, int streams, int events, boolean exactBatches) {
+        Shape(int nodes, int partitions, int streams, int events) {
+            this(nodes, partitions, streams, events, false);
+        }
+    }
 
     /** As on two-core virtual machines whose traffic goes through a tunnel; see docs/fleet.md. */
     private static final Wire.Costs COSTS = new Wire.Costs(Long.getLong("packetMicros", 75) * MICRO, 3);
 
     private static final int INTERVAL_MILLIS = 500;
     private static final long INTERVAL_NANOS = INTERVAL_MILLIS * MILLI;
-    private static final long BEAT_NANOS = Tuning.DEFAULTS.beatNanos(INTERVAL_NANOS);
     private static final int UPDATES_PER_MILLI = 50;
     private static final int KEYS = 100_000;
     private static final int MEASURED_EPOCHS = 4;
@@ -58,6 +61,7 @@ final class Scale implements Caller, AutoCloseable {
     private final TrafficMeter meter;
     private final Phases phases;
     private final Shape shape;
+    private final long beatNanos;
     private long offset;
     private long requests;
 
@@ -66,7 +70,8 @@ final class Scale implements Caller, AutoCloseable {
         var delays = new Setup.Delays(300 * MICRO, 300 * MICRO, MILLI, 2 * MILLI);
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
         var setup =
-                new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false).withDeputiesAbove(Integer.getInteger("deputiesAbove", Tuning.DEFAULTS.deputiesAbove()));
+                new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false).withDeputiesAbove(Integer.getInteger("deputiesAbove", Tuning.DEFAULTS.deputiesAbove())).withExactBatches(shape.exactBatches);
+        beatNanos = setup.tuning().beatNanos(INTERVAL_NANOS);
         world = new World(
                 dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0, Extra.NONE)), null);
         Epochs epochs = new Epochs(world);
@@ -88,7 +93,7 @@ final class Scale implements Caller, AutoCloseable {
         int owners = Math.min(world.servers.size(), world.setup.partitions());
         await(() -> state.layout().settled() && state.layout().owners().size() == owners);
         // Input then comes between two ticks. At a tick, an epoch's messages could fall on either side of a count.
-        world.timeline.runFor(2 * SECOND + BEAT_NANOS / 2);
+        world.timeline.runFor(2 * SECOND + beatNanos / 2);
     }
 
     void measure(PrintStream out) {
@@ -146,7 +151,7 @@ final class Scale implements Caller, AutoCloseable {
 
     /** Starts the streams. The count includes any moves that even out a new cluster. */
     TrafficMeter.Traffic withEvents() {
-        world.timeline.every(BEAT_NANOS, this::produce);
+        world.timeline.every(beatNanos, this::produce);
         await(() -> state.streams().size() == shape.streams);
         return overEpochs();
     }
@@ -162,7 +167,7 @@ final class Scale implements Caller, AutoCloseable {
         return 1
                 + (with.meanPackets() - without.meanPackets())
                         * shape.nodes
-                        / (UPDATES_PER_MILLI * (double) BEAT_NANOS / MILLI);
+                        / (UPDATES_PER_MILLI * (double) beatNanos / MILLI);
     }
 
     @Override

@@ -93,7 +93,8 @@ final class TrafficMeter implements Watcher {
     public void carried(Server from, Server to, Message message) {
         if (from.equals(to)) return;
         Count one = new Count(1, Envelope.CODEC.size(new Envelope(0, message)));
-        byKind.merge(message.getClass().getSimpleName(), one, Count::plus);
+        Message kind = message instanceof Mail.Up up ? up.letter().message() : message;
+        byKind.merge(kind.getClass().getSimpleName(), one, Count::plus);
         Optional<Server> leader = world.control.leader();
         boolean isMail = message instanceof Mail;
         if ((leader.equals(Optional.of(to)) && (isMail || message instanceof ToController))

@@ -37,7 +37,7 @@ class DeputiesTest extends DeputiesScript {
     }
 
     @Test
-    void theControllerWritesOnlyToDeputiesAndAllTakeTurns() {
+    void theControllerWritesOnlyToVotersAndDeputiesAndAllTakeTurns() {
         Set<Server> deputies = new HashSet<>();
         List<Message> others = new ArrayList<>();
         world.watch(new Watcher() {
@@ -45,6 +45,7 @@ class DeputiesTest extends DeputiesScript {
             public void carried(Server from, Server to, Message message) {
                 if (!from.equals(leader()) || to.equals(from)) return;
                 if (message instanceof Mail.ToRow) deputies.add(to);
+                if (world.control.voters().contains(to)) return;
                 if (message instanceof ToMember || message instanceof ToExecutor.Order || message instanceof Mail.Down)
                     others.add(message);
             }

@@ -7,7 +7,7 @@ import io.tidetable.simulator.TrafficMeter.Traffic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** What events and updates cost in packets, acknowledgements included. */
+/** What events and updates cost in packets, acknowledgements included. Counts are for one epoch, of which there are four a second, or two with exact batches. */
 class ScaleTest {
     private static final int BUSY_STREAMS = 1_000;
 
@@ -28,17 +28,18 @@ class ScaleTest {
     }
 
     @Test
-    void aNodeAmongNinetySendsAtMost150PacketsAndTheControllersWorkGrowsNoFasterThanTheNodes() {
+    void aNodeAmongNinetySendsAtMost560PacketsASecondAndTheControllersWorkGrowsNoFasterThanTheNodes() {
         Traffic ninety;
         try (Scale scale = new Scale(new Scale.Shape(90, 1_024, BUSY_STREAMS, 20 * BUSY_STREAMS))) {
             ninety = scale.withEvents();
             // With no sharing it would be five, and TCP's acknowledgements.
             assertThat(scale.packetsPerUpdate(ninety, scale.withUpdates())).isLessThan(4.3);
         }
-        assertPackets(ninety, 150);
+        assertPackets(ninety, 560 / 4);
+        assertThat(ninety.packets()[89]).as("the controller").isLessThan(220);
         assertThat(ninety.byKind().get("Heartbeat").messages())
                 .as("heartbeats that go alone")
-                .isLessThan(1.3);
+                .isLessThan(0.65);
 
         Traffic thirty = traffic(30, 1_024, BUSY_STREAMS);
         double growth = 89.0 / 29;
@@ -46,6 +47,13 @@ class ScaleTest {
                 .isLessThanOrEqualTo(growth * thirty.controller().messages());
         assertThat(ninety.controller().bytes())
                 .isLessThanOrEqualTo(growth * thirty.controller().bytes());
+    }
+
+    @Test
+    void withExactBatchesANodeAmongNinetySendsAtMost300PacketsASecond() {
+        try (Scale scale = new Scale(new Scale.Shape(90, 1_024, BUSY_STREAMS, 20 * BUSY_STREAMS, true))) {
+            assertPackets(scale.withEvents(), 300 / 2);
+        }
     }
 
     /** Takes minutes, and gigabytes. */

@@ -46,6 +46,7 @@ public final class Dispatch {
     private final Set<Peer> toldPlainly = new HashSet<>();
 
     private List<Row> rows = List.of();
+    private List<String> voters = List.of();
     private long followedVersion = -1;
     private long issue;
     private long turn;
@@ -71,7 +72,7 @@ public final class Dispatch {
         if (line == null) {
             toldPlainly.add(to);
             send(to, item.routingVersion(), message);
-        } else if (toldPlainly.remove(to) || line.row == null || line.bypassed || isForOneAlone(message)) {
+        } else if (toldPlainly.remove(to) || line.row == null || line.bypassed || goesAlone(line, message)) {
             if (!line.unsent.isEmpty()) flush();
             sendDirectly(line, line.sent++, List.of(item));
         } else {
@@ -80,9 +81,11 @@ public final class Dispatch {
         }
     }
 
-    /** These may be large, and a bundle would save no packet. */
-    private static boolean isForOneAlone(FromController message) {
-        return message instanceof ToMember.State || message instanceof ToMember.Answer;
+    /** A bundle would save these no packet. Voters send their heartbeats out of step with their rows. */
+    private boolean goesAlone(Downlink line, FromController message) {
+        return message instanceof ToMember.State
+                || message instanceof ToMember.Answer
+                || (message instanceof ToMember.Lease && line.unsent.isEmpty() && voters.contains(line.member.name()));
     }
 
     /** Leases wait for the messages that have come already, since each heartbeat among those adds one. */
@@ -104,6 +107,7 @@ public final class Dispatch {
         if (followedVersion == state.version()) return;
         flush();
         followedVersion = state.version();
+        voters = ports.controlLog().voters();
         lines.values().removeIf(line -> !state.isMember(line.member.peer()));
         toldPlainly.removeIf(peer -> !state.isMember(peer));
         lines.values().forEach(line -> line.row = null);

@@ -61,18 +61,19 @@ public final class Uplink {
         Peer controller = to.route.controller();
         var letter = new Mail.Letter(self.incarnation(), to.route.takeovers(), to.sent++, message, to.inbox.taken());
         var up = new Mail.Up(controller, letter);
-        // A forwarded request may hold a jar.
-        if (toldPlainly.remove(controller)
-                || to.route.deputies().isEmpty()
-                || message instanceof ToController.Forward) {
+        if (toldPlainly.remove(controller) || to.route.deputies().isEmpty() || goesAlone(message)) {
             send(controller, up);
             return;
         }
         to.entrusted.add(letter);
         to.route.deputies().forEach(deputy -> send(deputy, up));
-        // A voter must notice at once that the controller's process has ended, which only a link to it shows.
-        if (message instanceof ToController.Heartbeat
-                && ports.controlLog().voters().contains(self.name())) send(controller, up);
+    }
+
+    /** A forwarded request may hold a jar. And a voter must notice at once that the controller's process has ended, which only their link shows. */
+    private boolean goesAlone(ToController message) {
+        return message instanceof ToController.Forward
+                || (message instanceof ToController.Heartbeat
+                        && ports.controlLog().voters().contains(self.name()));
     }
 
     public void receive(Format format, Mail.Down down) {

@@ -37,12 +37,20 @@ public record Setup(
         return new Setup(nodes, seeds, partitions, millis, tuning, sizes, blockBytes, delays, encoded);
     }
 
-    public Setup withDeputiesAbove(int deputiesAbove) {
+    public Setup withDeputiesAbove(int members) {
+        return with(members, tuning.exactBatches());
+    }
+
+    public Setup withExactBatches(boolean exact) {
+        return with(tuning.deputiesAbove(), exact);
+    }
+
+    private Setup with(int deputiesAbove, boolean exactBatches) {
         var changed = new Tuning(
                 tuning.suspectAfter(),
                 tuning.stallAfter(),
                 tuning.updateLinger(),
-                tuning.exactBatches(),
+                exactBatches,
                 tuning.rangeBytes(),
                 tuning.epochBytes(),
                 tuning.backlogBytes(),

@@ -25,12 +25,16 @@ public final class Planner {
     private record Grounds(
             Layout layout, List<Member> members, Set<String> fenced, Set<String> retired, boolean enough) {}
 
+    /** The controller asks after every message, so an unchanged version costs no pass over the members either. */
+    private record Look(ClusterState state, long version, boolean enough) {}
+
     private final int spread;
     private final boolean standbys;
     private final IntPredicate mayStart;
     private final int copies;
     private final Set<String> awaited = new TreeSet<>();
     private @Nullable Grounds plannedOn;
+    private @Nullable Look lastLook;
 
     /** @param mayStart whether a new cluster may start with that many members */
     public Planner(int spread, boolean standbys, IntPredicate mayStart) {
@@ -58,6 +62,9 @@ public final class Planner {
     public List<Decision.Assign> repairs(ClusterState state, StalledLinks stalledLinks) {
         int members = state.members().size();
         boolean enough = members >= copies && (!state.layout().owners().isEmpty() || mayStart.test(members));
+        var look = new Look(state, state.version(), enough);
+        if (look.equals(lastLook)) return List.of();
+        lastLook = look;
         var grounds = new Grounds(
                 state.layout(),
                 List.copyOf(state.members()),

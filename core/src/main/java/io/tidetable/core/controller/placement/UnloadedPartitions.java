@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.placement;
 
+import java.util.concurrent.TimeUnit;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.message.RowBudget;
@@ -19,6 +20,9 @@ import java.util.TreeMap;
  * only what is being served. The new owner need not be of the replica set: it fetches the history from those who hold it.
  */
 public final class UnloadedPartitions {
+    /** The controller asks after every message, and a look at all members is too much for that. */
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final LeaderContext context;
     private final ClusterState state;
     private final HeartbeatTracker tracker;
@@ -43,6 +47,7 @@ public final class UnloadedPartitions {
             if (room.loadsWait()) lacking.put(member.name(), room);
             else if (state.nodes().fit(member)) leftBytes.put(member.name(), room.leftBytes());
         }
+        dueNanos = context.now() + LOOK_NANOS;
         if (lacking.isEmpty()) return List.of();
         // The nodes must tell of one round's results before the next.
         dueNanos = context.now() + 2 * context.tuning().roundNanos();
