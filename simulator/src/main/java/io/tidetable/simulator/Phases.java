@@ -1,10 +1,8 @@
 package io.tidetable.simulator;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.tidetable.core.message.Mail;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
+import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
@@ -19,9 +17,11 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Notes when each node ends each phase of an epoch, counting from the moment at which the controller decided to tick. */

@@ -1,8 +1,5 @@
 package io.tidetable.simulator;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
@@ -32,7 +29,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Counts what a large cluster sends, with default limits, and times its epochs: idle, with events, with updates too, and
@@ -69,8 +69,10 @@ final class Scale implements Caller, AutoCloseable {
         this.shape = shape;
         var delays = new Setup.Delays(300 * MICRO, 300 * MICRO, MILLI, 2 * MILLI);
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
-        var setup =
-                new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false).withDeputiesAbove(Integer.getInteger("deputiesAbove", Tuning.DEFAULTS.deputiesAbove())).withExactBatches(shape.exactBatches);
+        var setup = new Setup(
+                        shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false)
+                .withDeputiesAbove(Integer.getInteger("deputiesAbove", Tuning.DEFAULTS.deputiesAbove()))
+                .withExactBatches(shape.exactBatches);
         beatNanos = setup.tuning().beatNanos(INTERVAL_NANOS);
         world = new World(
                 dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0, Extra.NONE)), null);

@@ -3,13 +3,11 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
-import io.tidetable.core.config.Tuning;
 import io.tidetable.core.message.Mail;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.world.Server;
-import io.tidetable.simulator.world.Setup;
 import io.tidetable.simulator.world.Watcher;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +29,9 @@ abstract class DeputiesScript extends Script {
     private final Map<Server, List<Server>> deputies = new HashMap<>();
 
     DeputiesScript(int intervalMillis, int deputiesAbove) {
-        super(Mode.FAULTS, setup(NODES, 2 * NODES, 2, false).withInterval(intervalMillis).withDeputiesAbove(deputiesAbove));
+        super(
+                Mode.FAULTS,
+                setup(NODES, 2 * NODES, 2, false).withInterval(intervalMillis).withDeputiesAbove(deputiesAbove));
         world.watch(new Watcher() {
             @Override
             public void carried(Server from, Server to, Message message) {

@@ -1,8 +1,8 @@
 package io.tidetable.consensus.raft;
 
-import io.tidetable.consensus.Lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.consensus.Lines;
 import io.tidetable.core.spi.cluster.ControlLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

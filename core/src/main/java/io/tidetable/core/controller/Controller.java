@@ -33,7 +33,6 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Grouping;
 import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.core.spi.engine.SnapshotPart;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -240,7 +239,8 @@ final class Controller {
             }
             case ToController.PoolsRead _ -> leases.poolsRead();
             case ToController.Senders senders -> missing.heard(from, senders);
-            case ToController.WantState(long cluster, long version) -> transfers.asked(from, cluster == state.cluster() ? version : 0);
+            case ToController.WantState(long cluster, long version) ->
+                transfers.asked(from, cluster == state.cluster() ? version : 0);
             case ToController.Heartbeat heartbeat -> {
                 boolean urgent = heard(from, heartbeat);
                 leases.renew(from);

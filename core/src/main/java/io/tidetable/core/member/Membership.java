@@ -108,7 +108,12 @@ public final class Membership {
             // A request that found the controller without the lead was dropped, and it may have taken the lead again.
             if (!from.equals(askedForState)
                     || proposal.decisions().stream().anyMatch(Decision.Takeover.class::isInstance))
-                context.ports().links().send(from, TrafficClass.PROMPT, new Envelope(0, new ToController.WantState(state.cluster(), state.version())));
+                context.ports()
+                        .links()
+                        .send(
+                                from,
+                                TrafficClass.PROMPT,
+                                new Envelope(0, new ToController.WantState(state.cluster(), state.version())));
             askedForState = from;
         } else if (proposal.baseVersion() == state.version()) {
             state.apply(decided.completedBy(openedInput).unpack(state));

@@ -7,9 +7,7 @@ import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Every stream's position. Each has a number, the same in all copies of one version of the state.

@@ -1,11 +1,11 @@
 package io.tidetable.simulator.world;
 
-import java.util.Arrays;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.Node;
 import io.tidetable.core.spi.cluster.ControlLog;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller.placement;
 
-import java.util.concurrent.TimeUnit;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.message.RowBudget;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds other owners for the partitions that their owners have no room to load. The {@link Balancer} cannot, since it moves
