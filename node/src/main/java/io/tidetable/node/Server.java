@@ -72,7 +72,7 @@ public final class Server {
     /** For how long a node goes on serving after {@code /readyz} has begun to fail, so that load balancers notice and requests end. */
     private static final Duration STOP_NOTICE = Duration.ofSeconds(5);
 
-    /** The start itself needs the cores first. */
+    /** The start itself needs the cores first, and so does the loading of rows. */
     private static final Duration REHEARSAL_DELAY = Duration.ofSeconds(3);
 
     private final ServerConfig config;
@@ -183,9 +183,7 @@ public final class Server {
                     freeTime,
                     UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
             supervisor = Optional.of(new Supervisor(around, acceptor, stopped, registry));
-            if (!isForDev())
-                CompletableFuture.delayedExecutor(REHEARSAL_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-                        .execute(Node::rehearseFailover);
+            if (!isForDev()) rehearseWhenReady();
             supervisor.get().run();
         }
         stopped.join();
@@ -215,6 +213,13 @@ public final class Server {
     /** As the probe {@code /readyz}. */
     public boolean ready() {
         return !stopping && current().filter(Incarnation::ready).isPresent();
+    }
+
+    private void rehearseWhenReady() {
+        CompletableFuture.delayedExecutor(REHEARSAL_DELAY.toMillis(), TimeUnit.MILLISECONDS).execute(() -> {
+            if (ready()) Node.rehearseFailover();
+            else if (!stopped.isDone()) rehearseWhenReady();
+        });
     }
 
     private boolean isForDev() {
