@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
 public final class Checkpointer {
     private static final int MAX_WRITING = 4;
 
+    /** The most while checkpoints are behind, if the full pace would write all their rows in a second. */
+    private static final int MAX_WRITING_SMALL = 16;
+
     /** Enough for the sweeper to end its pass, make another, and pack the rows that are left. */
     private static final int SWEEP_EPOCHS = 320;
 
@@ -130,12 +133,23 @@ public final class Checkpointer {
                 jobs.values().stream().mapToLong(job -> job.covered.bytes()).sum());
         pacer.keepAtLeast(pace.ofRepair());
         pacer.advance();
-        int most = pace.shortOfMemory() ? 1 : MAX_WRITING;
-        while (jobs.values().stream().filter(job -> !job.written).count() + copies.running() < most) {
+        while (mayStartAnother()) {
             Optional<Replica> due = mostDue();
             if (due.isEmpty()) return;
             if (!copies.tryStart(due.get(), rowBytes(due.get()))) start(due.get());
         }
+    }
+
+    /** A few checkpoints of small partitions mostly wait for their round trips, and cannot reach the full pace that an import needs. */
+    private boolean mayStartAnother() {
+        List<Job> writing = jobs.values().stream().filter(job -> !job.written).toList();
+        long running = writing.size() + copies.running();
+        if (pace.shortOfMemory()) return running == 0;
+        return running < MAX_WRITING
+                || (pace.isBehind()
+                        && running < MAX_WRITING_SMALL
+                        && writing.stream().mapToLong(job -> job.rowBytes).sum()
+                                < context.tuning().bulkBytesPerSecond());
     }
 
     private Optional<Replica> mostDue() {
