@@ -76,6 +76,8 @@ Each page records one decision or check: the problem, the options with their num
 - [Changing rows in place](rows-in-place.md). A row changes in place, and its old version goes to a log.
 - [Patches for wide rows](patches-for-wide-rows.md). A wide row's old version is a patch of its changed lines.
 - [Deltas of wide rows](deltas-of-wide-rows.md). A checkpoint saves only a wide row's changed pieces.
+- [Checkpoint files](checkpoint-files.md). Bases, deltas and moved chunks fill separate files, and bases take turns.
+- [Serving before verifying](serving-before-verifying.md). A start reads only the files' lists, and a disk counts as a copy once it is verified.
 - [Repair by copying](repair-by-copying.md). The owner sends a newcomer only the chunks that it lacks.
 - [A scrub that repairs in place](scrub.md). Files are verified in the background, and repaired in place.
 - [Cold rows](cold-rows.md). Rows that do not fit go to disk.

@@ -18,6 +18,14 @@ Epochs also stopped while input was held, and only an epoch frees deleted rows, 
 The alternatives were reasoned out, not built side by side. The old meaning of the setting is `row-memory-limit`, which drills need to fill a node quickly.
 A recovery is not refused at the limit: that would turn a full node into an outage.
 
+## One plan
+
+`MemoryPlan` derives every budget that follows from the limit, and `MemoryPlanTest` adds them up for limits from 1 GiB to 1 TiB.
+The first sum did not fit: at 1 GiB the budgets came to about 1,210 MiB, since those of the gateway and of Kafka input did not shrink with the limit. They now do, and the sum is 910 MiB, without the JVM and the rows.
+The gateway's two budgets that close connections keep their sizes, so that pipelines which worked still do.
+
+The budgets still do not share one pool, so rows cannot use an idle one's room in advance. The buffers of loads, cold reads and links have fixed sizes, and are in no sum.
+
 ## A node that stayed at its limit
 
 In [the outside check](independent-check.md), a node sat at its limit for 55 s after a failover, and no event committed. We first looked for a leak: pinned versions, the rows of an old incarnation, Netty's pools.

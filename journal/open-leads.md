@@ -21,7 +21,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Seen once
 
-- `BatchAtTheLimitTest.moreNodesLetItEnd` fails with `-DscriptSeed=2`. A node seems to pass its limit for rows.
 - With a witness, one kill of 15 nodes had a burst of Redis reads of up to 555 ms, and steady pauses gave more bad Redis reads than on 0.8.0. A protocol thread that stalls for over 150 ms lets its vouch lapse, which may be the cause.
 - On cores that other work had filled three times over, `faults/upgrade --rolling` missed its limit for recovery. A restarted node was fenced as silent and then for pausing, which kept it out for 120 s, and the broker took over 30 s to start.
 - The simulator's `R14Kept` does not look at a partition while one of its nodes is away for a planned restart, since it cannot see a stopped node's disk.

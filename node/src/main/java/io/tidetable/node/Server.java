@@ -216,10 +216,11 @@ public final class Server {
     }
 
     private void rehearseWhenReady() {
-        CompletableFuture.delayedExecutor(REHEARSAL_DELAY.toMillis(), TimeUnit.MILLISECONDS).execute(() -> {
-            if (ready()) Node.rehearseFailover();
-            else if (!stopped.isDone()) rehearseWhenReady();
-        });
+        CompletableFuture.delayedExecutor(REHEARSAL_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> {
+                    if (ready()) Node.rehearseFailover();
+                    else if (!stopped.isDone()) rehearseWhenReady();
+                });
     }
 
     private boolean isForDev() {

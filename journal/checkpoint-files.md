@@ -1,0 +1,42 @@
+# Checkpoint files
+
+## The problem
+
+Rows of 4 KB took 6.5 bytes of disk for each stored byte, 5.2 of them in checkpoints. Three copies of a base and its deltas are 3.5 on average. The target is 5, with lineage.
+
+## Options
+
+[A model of one disk](../experiments/checkpoint-files) holds three copies of 2 GB. Each delta is 14% of its base, as at 1x. Writes are in bases' worth for each round of checkpoints.
+
+| bases | dead bytes allowed | separate files for | most disk | written | copied by compaction |
+| --- | --- | --- | --- | --- | --- |
+| when a partition's deltas reach a third, as before | 1/4 | | 4.57 | 0.41 | 0.38 |
+| the same, from staggered starts | 1/4 | | 4.39 | 0.42 | 0.40 |
+| the owner's oldest first | 1/4 | | 4.41 | 0.41 | 0.40 |
+| staggered | 1/8 | | 4.03 | 0.42 | 0.83 |
+| staggered | 1/8 | deltas | 4.03 | 0.42 | 0.77 |
+| staggered | 1/8 | moved chunks | 4.03 | 0.42 | 0.39 |
+| **staggered** | **1/8** | **both** | **4.03** | **0.42** | **0.17** |
+
+We expected bases in the order of their age to empty whole files, and need no compaction. They gained nothing. Compaction put old chunks beside new ones, and so made the next round's garbage itself.
+
+Finer pieces would shrink a delta from 14% to 9%, by arithmetic. They need 48 more bytes in each row, which is one more cache line for each event. That costs about as much processor time as it saves, so it was not built.
+
+## Traps
+
+- **A put replaces a chunk of the same name,** and at a start the later copy wins. With three open files, "later" must still mean a higher file number. So a move goes to a file that is newer than its source, and a put that may replace a moved chunk goes to a file that is newer than the move's.
+- **A recycled file grows** by its last round, so spares piled up to their limit of a quarter. `LanesTest` crept from 1.33 to 1.58. A large store's spares are now a third of its allowed dead bytes.
+- **An early first base wrote an import twice.** `DiskUseOfBulkInputTest` caught it. A partition that adds more than it replaces has no head start.
+
+## What it gained
+
+`bench/wide-rows 2380000`, which is 2 GB a node, with five nodes on eight cores and default settings. One run, at 0.25x for 135 s. Its time ran out during the check, so **its answers were not checked.**
+
+| for each stored byte | before | now | target |
+| --- | --- | --- | --- |
+| disk while loading | 4.4, with 420 MB a node | 3.5 | 5 |
+| disk under load | 6.5, in a model of a sixteenth | 4.0, of which 0.7 is lineage | 5 |
+| memory with standbys | 2.3 to 2.4, in that model | 2.22 | 2.4 |
+
+That run ended before the second round of bases. For later rounds there is only the model above, and `LanesTest`, whose real store stays at 1.33 times one copy of the bases. So we expect 4.0 for checkpoints.
+Lineage comes on top: about 50 bytes for each event since the oldest checkpoint.
