@@ -1,6 +1,5 @@
 package io.tidetable.bench.check;
 
-import io.tidetable.bench.load.Events;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.load.Side;
 import io.tidetable.bench.load.Target;
@@ -33,8 +32,7 @@ public final class Checker {
 
     private static final int NUMBERS_PER_UPDATE = 4;
 
-    private final Workload workload;
-    private final long startMillis;
+    private final PortionEvents events;
     private final Map<Side, int[]> portionKeys = new EnumMap<>(Side.class);
     private final Findings wrong = new Findings();
     private final Findings gaps = new Findings();
@@ -56,18 +54,17 @@ public final class Checker {
             long startMillis,
             List<Evidence> evidence,
             long vectorBytes) {
-        this.workload = workload;
-        this.startMillis = startMillis;
         for (Side side : Side.values()) {
             IntStream numbers = IntStream.range(0, workload.plan().keys().of(side));
             portionKeys.put(
                     side,
-                    numbers.filter(number -> portion.has(new Target(side, number)))
+                    numbers.parallel().filter(number -> portion.has(new Target(side, number)))
                             .toArray());
         }
         int[] viewers = Objects.requireNonNull(portionKeys.get(Side.VIEWERS));
         long fitting = Math.min(vectorBytes / Float.BYTES, Integer.MAX_VALUE - 16) / modelSize;
         int slice = Math.max(1, (int) Math.min(fitting, viewers.length));
+        events = new PortionEvents(workload, startMillis, keySet(Side.VIEWERS), keySet(Side.VIDEOS));
         history = new History(workload, evidence, gaps);
         model = new Model(workload, modelSize, viewers, slice);
         evidence.forEach(share -> wrong.addAll(share.brokenPromises()));
@@ -93,17 +90,17 @@ public final class Checker {
         return Math.max(mostBytes / 4, (mostBytes - heapBytes) * 3 / 4);
     }
 
+    private BitSet keySet(Side side) {
+        BitSet numbers = new BitSet();
+        for (int number : Objects.requireNonNull(portionKeys.get(side))) numbers.set(number);
+        return numbers;
+    }
+
     private void replay(int fromSlot, int toSlot) {
         model.restart(fromSlot, toSlot);
-        Events events = new Events();
         for (History.Epoch epoch : history.epochs()) {
             for (History.Saved saved : history.updates(epoch)) model.apply(saved.update());
-            for (History.Range range : epoch.ranges) {
-                for (long at = range.from(); at < range.to(); at += events.count) {
-                    workload.events(range.stream(), at, range.to(), startMillis, events);
-                    model.apply(events);
-                }
-            }
+            events.forEach(epoch.ranges, model::apply);
             for (Evidence.Sample sample : epoch.samples) {
                 Target target = sample.target();
                 if (target.side() == Side.VIEWERS ? model.hasVector(target.number()) : fromSlot == 0) {

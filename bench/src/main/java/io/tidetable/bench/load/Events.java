@@ -18,4 +18,13 @@ public final class Events {
     public final int[] watchMillis = new int[CAPACITY];
     public final long[] timestamp = new long[CAPACITY];
     public int count;
+
+    /** Appends one event of the others. */
+    public void add(Events others, int index) {
+        viewer[count] = others.viewer[index];
+        video[count] = others.video[index];
+        type[count] = others.type[index];
+        watchMillis[count] = others.watchMillis[index];
+        timestamp[count++] = others.timestamp[index];
+    }
 }

@@ -73,6 +73,8 @@ public final class EpochExecutor {
         long firstInputBytes;
         long waitedNanos;
         long ranNanos;
+        long roundBeganNanos;
+        long busyNanos;
         int round;
         boolean readsBatch;
         boolean running;
@@ -309,6 +311,7 @@ public final class EpochExecutor {
         current.waitedNanos = takeoverNanos + current.input.waitedNanos();
         current.running = true;
         context.host().passed(EpochStep.HAS_INPUT, current.epoch(), bytesOf(blocks));
+        current.roundBeganNanos = context.now();
         current.work.supply(fetched.get());
         current.work.round(blocks, output -> ran(current, output));
     }
@@ -370,6 +373,7 @@ public final class EpochExecutor {
         if (hasOverflowed(current)) return;
         current.running = false;
         context.host().passed(EpochStep.RAN_ROUND, current.epoch(), 0);
+        current.busyNanos += context.now() - current.roundBeganNanos;
         if (current.round++ == 0) current.ranNanos = context.now();
         if (current.round == current.rounds) {
             if (mayGiveWay(current.open.shuffleBudget()) && updates.mustGoBefore(current.open.epoch()))
@@ -413,7 +417,7 @@ public final class EpochExecutor {
             context.host().passed(EpochStep.PREPARED, current.epoch(), current.replicas.size());
             onPrepared.run();
             context.tellController(
-                    new ToController.Ran(current.epoch(), current.waitedNanos + context.now() - current.ranNanos));
+                    new ToController.Ran(current.epoch(), current.waitedNanos + context.now() - current.ranNanos, current.busyNanos));
             context.tellController(prepared);
             replicas.prepared();
         });

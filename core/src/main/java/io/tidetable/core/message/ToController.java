@@ -233,9 +233,10 @@ public sealed interface ToController extends Message {
      * Goes in the packet of {@link Prepared}, and times the first round, which shows who is slow.
      *
      * @param waitedNanos the time for which that round waited for relays, and the time since its end. Other nodes have a part in both.
+     * @param busyNanos for how long all of its rounds ran
      */
     @Tag(0x3fff)
-    record Ran(long epoch, long waitedNanos) implements ToController {}
+    record Ran(long epoch, long waitedNanos, long busyNanos) implements ToController {}
 
     /**
      * The epoch has run. Its lineage is on all three of each replica set, unless the epoch is a trial.

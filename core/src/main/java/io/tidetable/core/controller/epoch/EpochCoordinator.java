@@ -247,7 +247,7 @@ public final class EpochCoordinator {
 
     public void ran(Peer from, ToController.Ran ran) {
         if (phase == Phase.OPEN && ran.epoch() == epoch.epoch())
-            tasks.ran(from, context.now() - openNanos - ran.waitedNanos());
+            tasks.ran(from, context.now() - openNanos - ran.waitedNanos(), ran.busyNanos());
     }
 
     public void prepared(Peer from, ToController.Prepared report) {

@@ -6,62 +6,117 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 
 /**
- * The owners that are somewhat slow, and how much work each can do in the time of the others. The balancer multiplies their weights
- * by that. A speed rises again with time alone, since a node with little work cannot show that it has recovered.
+ * How much work each owner does in a given time. An epoch waits for its slowest owner, so the balancer multiplies the owners' weights
+ * by their speeds.
+ *
+ * <p>Speeds are measured in every epoch. But a round of moves costs an epoch's routing, so the balancer gets new figures only when
+ * sharing the work by them would have shortened epochs for some time. It then levels all owners at once. See
+ * journal/work-by-speed.md.
  */
 public final class Speeds {
-    /** An owner is somewhat slow if it needs so many times the usual time for the same work. */
-    static final double SOMEWHAT = 1.5;
+    /** What one owner did in an epoch, and for how long its own rounds ran. That time has no wait for another node in it. */
+    record Effort(double work, long nanos) {}
 
-    /** For so many check periods. Two good ones make up for one. */
-    private static final int SLOW_CHECK_PERIODS = 3;
+    /** New figures must shorten the slowest owner's rounds by this factor, and by an interval over the divisor. */
+    private static final double WORTH_FACTOR = 1.3;
 
-    /** A speed rises from 0 to 1 in so many. */
-    private static final int RECOVERY_CHECK_PERIODS = 120;
+    private static final int WORTH_DIVISOR = 20;
+
+    /** They must have been worth it for so many check periods. Two periods in which they were not make up for one. */
+    private static final int WORTH_CHECK_PERIODS = 3;
+
+    /** A measured speed is a mean over about so many. */
+    private static final int MEAN_CHECK_PERIODS = 4;
+
+    /** A granted speed rises from 0 to 1 in so many, unless the owner is still measured to be slow. */
+    private static final int RECOVERY_CHECK_PERIODS = 100;
+
+    /** Rounds that take less than an interval over this number say little of speeds. */
+    private static final int MEASURABLE_DIVISOR = 50;
 
     /** A slower node is for {@code Fencing}. */
     private static final double LEAST = 0.25;
 
-    /** The weight of the newest epoch in a measured speed. */
-    private static final double SMOOTHING = 0.3;
+    /** The status names an owner below this speed. */
+    private static final double NOTABLE = 2.0 / 3;
 
     private static final class Gauge {
-        long slowNanos;
-        double measured;
+        /** Its time for a unit of work, over the median owner's. */
+        double slowness = 1;
+
         double granted = 1;
     }
 
     private final Map<Peer, Gauge> gauges = new LinkedHashMap<>();
     private final long periodNanos;
+    private long worthNanos;
+    private boolean measured;
+    private boolean worthwhile;
+    private boolean news;
 
     Speeds(Tuning tuning) {
         periodNanos = tuning.roundNanos();
     }
 
     /**
-     * Call for each tick.
+     * Call for a committed epoch.
      *
-     * @param slow the owners that held up the last epoch, each with its speed as a share of the usual
+     * @param elapsedNanos the time that the epoch stands for
+     * @param busy whether the epoch was long enough for its length to matter
      */
-    void note(Map<Peer, Double> slow, long elapsedNanos) {
+    void measure(Map<Peer, Effort> efforts, long elapsedNanos, long intervalNanos, boolean busy) {
+        if (efforts.isEmpty()) return;
+        double usualNanos = quantile(efforts.values().stream().mapToDouble(Effort::nanos), 0.5);
+        if (usualNanos * MEASURABLE_DIVISOR < intervalNanos) return;
+        measured = true;
+        double usualPace = quantile(efforts.values().stream().mapToDouble(Speeds::pace), 0.5);
         // One long epoch is one sample.
+        double weight = (double) Math.min(elapsedNanos, periodNanos) / (MEAN_CHECK_PERIODS * periodNanos);
+        double work = 0;
+        double capacity = 0;
+        double longest = 0;
+        for (Map.Entry<Peer, Effort> entry : efforts.entrySet()) {
+            Gauge gauge = gauges.computeIfAbsent(entry.getKey(), _ -> new Gauge());
+            Effort effort = entry.getValue();
+            gauge.slowness += weight * (Math.clamp(pace(effort) / usualPace, LEAST, 1 / LEAST) - gauge.slowness);
+            work += effort.work;
+            capacity += 1 / gauge.slowness;
+            longest = Math.max(longest, effort.work * gauge.slowness);
+        }
+        double level = work / capacity;
+        worthwhile =
+                busy && longest > WORTH_FACTOR * level && (longest - level) * usualPace * WORTH_DIVISOR > intervalNanos;
+    }
+
+    private static double pace(Effort effort) {
+        return Math.max(1, effort.nanos) / effort.work;
+    }
+
+    /** Call for each tick, with the time since the last. */
+    void ticked(long elapsedNanos, List<Peer> members) {
+        gauges.keySet().retainAll(Set.copyOf(members));
         long nanos = Math.min(elapsedNanos, periodNanos);
-        slow.forEach((owner, speed) -> {
-            Gauge gauge = gauges.computeIfAbsent(owner, _ -> new Gauge());
-            gauge.measured += (gauge.slowNanos == 0 ? 1 : SMOOTHING) * (speed - gauge.measured);
-        });
-        long mostNanos = SLOW_CHECK_PERIODS * periodNanos;
-        gauges.forEach((owner, gauge) -> {
-            gauge.slowNanos =
-                    Math.clamp(gauge.slowNanos + (slow.containsKey(owner) ? nanos : -nanos / 2), 0, mostNanos);
-            gauge.granted = gauge.slowNanos == mostNanos
-                    ? Math.max(LEAST, Math.min(gauge.granted, gauge.measured))
-                    : Math.min(1, gauge.granted + (double) nanos / (RECOVERY_CHECK_PERIODS * periodNanos));
-        });
-        gauges.values().removeIf(gauge -> gauge.slowNanos == 0 && gauge.granted == 1);
+        worthNanos = Math.max(0, worthNanos + (worthwhile ? nanos : -nanos / 2));
+        boolean grants = worthNanos >= WORTH_CHECK_PERIODS * periodNanos && !gauges.isEmpty();
+        // The fastest quarter get full shares, so that one very fast machine does not get most of the rows.
+        double full = gauges.isEmpty() ? 1 : quantile(gauges.values().stream().mapToDouble(gauge -> gauge.slowness), 0.25);
+        double rise = (double) nanos / (RECOVERY_CHECK_PERIODS * periodNanos);
+        for (Gauge gauge : gauges.values()) {
+            double speed = measured ? Math.clamp(full / gauge.slowness, LEAST, 1) : 1;
+            gauge.granted = grants ? speed : Math.max(gauge.granted, Math.min(gauge.granted + rise, speed));
+        }
+        if (grants) worthNanos = 0;
+        news |= grants;
+        measured = false;
+        worthwhile = false;
+    }
+
+    private static double quantile(DoubleStream values, double share) {
+        double[] sorted = values.sorted().toArray();
+        return sorted[(int) (sorted.length * share)];
     }
 
     /** From {@link #LEAST} to 1. */
@@ -70,18 +125,21 @@ public final class Speeds {
         return gauge == null ? 1 : gauge.granted;
     }
 
-    /** The slow owners that still hold up epochs. Their partitions cannot wait for slack, since moving those is what makes it. */
-    public Set<String> pressing() {
-        return gauges.entrySet().stream()
-                .filter(entry -> entry.getValue().granted < 1 && entry.getValue().slowNanos > 2 * periodNanos)
-                .map(entry -> entry.getKey().name())
-                .collect(Collectors.toSet());
+    /** Whether there are new figures. Their moves cannot wait for slack, since those moves are what makes it. */
+    public boolean hasNews() {
+        return news;
+    }
+
+    /** The balancer has acted on the figures. What counts towards the next ones starts now. */
+    public void heeded() {
+        news = false;
+        worthNanos = 0;
     }
 
     /** For the cluster's status. */
     public List<String> notes(List<Peer> owners) {
         return owners.stream()
-                .filter(owner -> of(owner) < 1)
+                .filter(owner -> of(owner) < NOTABLE)
                 .map(owner -> "%s has been slow at its tasks, and gets %.0f%% of its usual work"
                         .formatted(owner.name(), Math.floor(100 * of(owner))))
                 .toList();

@@ -7,14 +7,15 @@ import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
  * Measures {@link HealthSignal#TASKS}: an owner's report and first round, which wait for no other owner. A hot task would be as slow
  * on any other node, so an owner with more records than most is allowed more time. So is one with more updates or reads, to
- * which workers yield. An owner that is much slower than the others is for the {@link FailureDetector}, and one that is somewhat
- * slower for {@link Speeds}.
+ * which workers yield. An owner that is much slower than the others is for the {@link FailureDetector}. {@link Speeds} shares out the
+ * work among the rest.
  */
 public final class TaskTimes {
     /** An epoch that takes more than this share of an interval leaves too little slack. */
@@ -23,8 +24,11 @@ public final class TaskTimes {
     private static final int FEW_UPDATES = 50;
     private static final int FEW_READS = 2000;
 
-    /** An owner that is last by less than an interval over this number does no harm. */
-    private static final int HARMLESS_DIVISOR = 10;
+    /** One that takes more than this share is worth shortening. */
+    private static final double BUSY_SHARE = 0.3;
+
+    /** Under so many records for each partition, their number makes no difference to an epoch's time. */
+    private static final int FEW_RECORDS = 10;
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -37,10 +41,11 @@ public final class TaskTimes {
     private final Map<Peer, Long> reads = new HashMap<>();
 
     private final Speeds speeds;
-    private final Map<Peer, Double> slow = new LinkedHashMap<>();
+    private final Map<Peer, Long> busyNanos = new HashMap<>();
     private long tickNanos;
     private boolean measured;
     private boolean late;
+    private boolean busy;
 
     public TaskTimes(LeaderContext context, FailureDetector detector) {
         this.context = context;
@@ -59,8 +64,8 @@ public final class TaskTimes {
     }
 
     public void ticked() {
-        speeds.note(slow, context.now() - tickNanos);
-        slow.clear();
+        speeds.ticked(context.now() - tickNanos, state.members().stream().map(Member::peer).toList());
+        busyNanos.clear();
         tickNanos = context.now();
         reads.replaceAll((_, count) -> count / 2);
         reads.values().removeIf(count -> count == 0);
@@ -80,8 +85,9 @@ public final class TaskTimes {
                         .sum());
     }
 
-    public void ran(Peer owner, long nanos) {
-        firstRoundNanos.put(owner, nanos);
+    public void ran(Peer owner, long firstNanos, long allNanos) {
+        firstRoundNanos.put(owner, firstNanos);
+        busyNanos.put(owner, allNanos);
     }
 
     /**
@@ -92,30 +98,51 @@ public final class TaskTimes {
         forget();
         measured = true;
         late = epochNanos > LATE_SHARE * state.intervalNanos();
+        busy = epochNanos > BUSY_SHARE * state.intervalNanos();
+        speeds.measure(efforts(prepared), Math.max(epochNanos, context.tuning().beatNanos(state.intervalNanos())), state.intervalNanos(), busy);
         if (!late) return;
         double usualRecords = Math.max(1, median(prepared.entrySet().stream().mapToLong(this::records)));
         double usualUpdates =
                 FEW_UPDATES + median(prepared.values().stream().mapToLong(ToController.Prepared::updates));
         double usualReads = FEW_READS + median(prepared.keySet().stream().mapToLong(this::reads));
         Map<Peer, Long> times = new HashMap<>();
-        Map<Peer, Double> light = new HashMap<>();
         for (var report : prepared.entrySet()) {
             Peer owner = report.getKey();
             long nanos = firstRoundNanos.getOrDefault(owner, 0L) + reportNanos.getOrDefault(owner, gatherNanos);
             double requests = Math.max(report.getValue().updates() / usualUpdates, reads(owner) / usualReads);
             double load = Math.max(records(report) / usualRecords, requests);
             times.put(owner, (long) (nanos / Math.max(1, load)));
-            light.put(owner, Math.min(1, load));
         }
         // A member that owns nothing counts as a usual owner. At zero, a few such would make every owner look late.
         long usual = median(times.values().stream().mapToLong(Long::longValue));
         for (Member member : state.participants())
             detector.note(member.peer(), HealthSignal.TASKS, times.getOrDefault(member.peer(), usual));
-        for (Peer owner : prepared.keySet()) {
-            long nanos = times.getOrDefault(owner, usual);
-            if (nanos > Speeds.SOMEWHAT * usual && nanos - usual > state.intervalNanos() / HARMLESS_DIVISOR)
-                slow.put(owner, light.getOrDefault(owner, 1.0) * usual / nanos);
-        }
+    }
+
+    /**
+     * Work is counted as the balancer counts it: 1 for a partition, and 1 on average for its records. An owner with a partition that
+     * has more records than most owners is left out, since that task would be as slow on any other.
+     */
+    private Map<Peer, Speeds.Effort> efforts(Map<Peer, ToController.Prepared> prepared) {
+        double all = prepared.values().stream().mapToLong(report -> touched(report).getSum()).sum();
+        double perPartition = FEW_RECORDS + all / state.partitions();
+        Map<Peer, Speeds.Effort> efforts = new LinkedHashMap<>();
+        prepared.forEach((owner, report) -> {
+            LongSummaryStatistics records = touched(report);
+            Long nanos = busyNanos.get(owner);
+            if (nanos != null && records.getCount() > 0 && records.getMax() <= FEW_RECORDS + all / prepared.size())
+                efforts.put(owner, new Speeds.Effort(records.getCount() + records.getSum() / perPartition, nanos));
+        });
+        return efforts;
+    }
+
+    private static LongSummaryStatistics touched(ToController.Prepared report) {
+        return report.touched().stream().mapToLong(ToController.Touched::records).summaryStatistics();
+    }
+
+    /** Whether the last tick's epoch was long enough for a round of moves to make it late. */
+    public boolean busy() {
+        return busy;
     }
 
     /** Whether the last tick's epoch was late. */
@@ -125,6 +152,7 @@ public final class TaskTimes {
 
     private void forget() {
         late = false;
+        busy = false;
         state.members().forEach(member -> detector.note(member.peer(), HealthSignal.TASKS, 0));
     }
 
@@ -133,10 +161,7 @@ public final class TaskTimes {
     }
 
     private long records(Map.Entry<Peer, ToController.Prepared> report) {
-        return eventsRead.getOrDefault(report.getKey(), 0L)
-                + report.getValue().touched().stream()
-                        .mapToLong(ToController.Touched::records)
-                        .sum();
+        return eventsRead.getOrDefault(report.getKey(), 0L) + touched(report.getValue()).getSum();
     }
 
     private static long median(LongStream values) {

@@ -6,16 +6,12 @@ import io.tidetable.core.controller.health.TaskTimes;
 import io.tidetable.core.message.RowBudget;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
-import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.view.Problem;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,12 +45,16 @@ public final class Balancer {
     private final TaskTimes tasks;
     private final PartitionCosts costs;
     private final Returns returns;
-    private final Map<Integer, Long> namedNanos = new HashMap<>();
+    private final Swaps swaps;
     private @Nullable PlacesSeen level;
     /** The members and terms of the last look, if it found nothing to move. */
     private @Nullable PlacesSeen atRest;
 
     private boolean levelling;
+
+    /** Whether the swaps for new speeds are under way. */
+    private boolean hurried;
+
     private long lookedNanos;
     private long roomNanos;
 
@@ -65,6 +65,7 @@ public final class Balancer {
         this.tasks = tasks;
         this.costs = costs;
         returns = new Returns(state);
+        swaps = new Swaps(context);
         lookedNanos = context.now();
         roomNanos = lookedNanos;
     }
@@ -93,24 +94,29 @@ public final class Balancer {
         boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
         if (room) roomNanos = now;
         boolean stopping = state.members().stream().map(Member::name).anyMatch(state.nodes()::stopping);
-        Set<String> slow = context.tuning().balance() ? tasks.speeds().pressing() : Set.of();
-        if (!room && !stopping && full.isEmpty() && slow.isEmpty()) return List.of();
+        boolean pressing = stopping || !full.isEmpty();
+        // What was levelled without a node that is restarting would be moved again at its return.
+        boolean forLoad = context.tuning().balance() && !state.nodes().awaitsRestart();
+        if (forLoad && !pressing && !hurried && fit.size() >= ReplicaSet.SIZE && tasks.speeds().hasNews()) return levelBySpeed(fit);
+        if (!room && !pressing && !hurried) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A transfer target holds back checkpoints, so its move is ended even where no new move is possible.
-        promote(heartbeats, fit, moves);
-        if (fit.size() >= ReplicaSet.SIZE) {
+        swaps.plan(warm(heartbeats, fit), tasks.busy() && !pressing, moves);
+        if (hurried && (!moves.isEmpty() || swaps.underWay() == 0)) {
+            hurried = false;
+            tasks.speeds().heeded();
+        }
+        if (fit.size() >= ReplicaSet.SIZE && (pressing || (room && !hurried))) {
             if (room) returns.plan(moves);
             Set<Integer> underWay = Set.copyOf(moves.keySet());
-            // What was levelled without a node that is restarting would be moved again at its return.
-            boolean forLoad = context.tuning().balance() && !state.nodes().awaitsRestart();
             // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
             if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
-            nameTransferTargets(fit, relieved, slow, room && forLoad, moves);
-            if (tasks.late() && !stopping && full.isEmpty() && slow.isEmpty()) keepFew(moves, underWay);
+            nameTransferTargets(fit, relieved, room && forLoad, moves);
+            if (tasks.late() && !pressing) keepFew(moves, underWay);
         }
         if (room)
-            atRest = moves.isEmpty() && namedNanos.isEmpty() && level != null && !returns.anyOwed() ? level : null;
+            atRest = moves.isEmpty() && swaps.underWay() == 0 && level != null && !returns.anyOwed() ? level : null;
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
     }
@@ -154,24 +160,34 @@ public final class Balancer {
         level = still && moves.isEmpty() ? places : null;
     }
 
-    private void nameTransferTargets(
-            List<Member> fit, Set<String> full, Set<String> slow, boolean forLoad, Map<Integer, Decision> moves) {
+    private List<Decision> levelBySpeed(List<Member> fit) {
+        tasks.speeds().heeded();
+        List<Decision> targets = List.copyOf(ownerMoves(fit, Set.of()).levelAtOnce());
+        hurried = !targets.isEmpty();
+        if (hurried) atRest = null;
+        return targets;
+    }
+
+    private OwnerMoves ownerMoves(List<Member> fit, Set<String> full) {
         Map<String, RowBudget> rowBudgets = new HashMap<>();
         tracker.heartbeats()
                 .forEach((peer, heartbeat) ->
                         rowBudgets.put(peer.name(), heartbeat.vitals().room()));
-        List<Decision.PrepareTransfer> transferTargets = new OwnerMoves(
+        return new OwnerMoves(
                         state,
                         fit.stream().map(this::atItsSpeed).toList(),
                         full,
-                        slow,
                         new RowBudgets(rowBudgets),
                         costs.costs(),
-                        context.tuning().standbys())
+                        context.tuning().standbys());
+    }
+
+    private void nameTransferTargets(List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
+        List<Decision.PrepareTransfer> transferTargets = ownerMoves(fit, full)
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;
-        if (forLoad) levelling = transferTargets.size() > few || (levelling && namedNanos.size() > few);
+        if (forLoad) levelling = transferTargets.size() > few || (levelling && swaps.underWay() > few);
         transferTargets.forEach(transferTarget -> moves.put(transferTarget.partition(), transferTarget));
     }
 
@@ -196,28 +212,10 @@ public final class Balancer {
         context.tally().partitionsMoved++;
     }
 
-    private void promote(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit, Map<Integer, Decision> moves) {
+    private static Map<String, Set<Integer>> warm(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit) {
         Map<String, Set<Integer>> warm = new HashMap<>();
-        fit.forEach(member -> warm.put(
-                member.name(),
-                new HashSet<>(
-                        Objects.requireNonNull(heartbeats.get(member.peer())).warm())));
-        namedNanos.keySet().removeIf(partition -> !state.placement(partition).hasTransferTarget());
-        for (int partition = 0; partition < state.partitions(); partition++) {
-            Placement placement = state.placement(partition);
-            if (!placement.hasTransferTarget()) continue;
-            Set<Integer> ready = warm.get(placement.transferTarget());
-            long since = namedNanos.computeIfAbsent(partition, _ -> context.now());
-            if (ready != null && ready.contains(partition)) {
-                List<String> replicaSet = new ArrayList<>(placement.assigned().names());
-                // The former owner has the rows, so it becomes the standby.
-                Collections.rotate(replicaSet.subList(0, replicaSet.indexOf(placement.transferTarget()) + 1), 1);
-                moves.put(partition, new Decision.Assign(partition, replicaSet));
-            } else if (ready == null
-                    || context.now() - since > context.tuning().stallAfter().toNanos() * 20) {
-                // A transfer target holds back checkpoints, so it is not waited for for ever.
-                moves.put(partition, new Decision.PrepareTransfer(partition, ""));
-            }
-        }
+        for (Member member : fit)
+            warm.put(member.name(), Set.copyOf(Objects.requireNonNull(heartbeats.get(member.peer())).warm()));
+        return warm;
     }
 }

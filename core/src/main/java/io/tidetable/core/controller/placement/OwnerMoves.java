@@ -5,12 +5,15 @@ import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.TemporaryReplica;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -24,7 +27,6 @@ final class OwnerMoves {
 
     private final ClusterState state;
     private final Set<String> full;
-    private final Set<String> slow;
     private final RowBudgets rowBudgets;
     private final double[] costs;
     private final boolean standbys;
@@ -32,20 +34,17 @@ final class OwnerMoves {
     private final Map<String, Double> loads = new HashMap<>();
 
     /**
-     * @param slow the nodes that hold up epochs, and so are levelled at once too
      * @param full the nodes at their memory limit. All input waits for them, so they hand partitions to followers that have room, and are levelled with the others whatever the tolerance.
      */
     OwnerMoves(
             ClusterState state,
             List<Member> fit,
             Set<String> full,
-            Set<String> slow,
             RowBudgets rowBudgets,
             double[] costs,
             boolean standbys) {
         this.rowBudgets = rowBudgets;
         this.full = full;
-        this.slow = slow;
         this.standbys = standbys;
         this.state = state;
         this.costs = costs;
@@ -84,7 +83,6 @@ final class OwnerMoves {
         var spread =
                 weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
         if (full.isEmpty()
-                && slow.isEmpty()
                 && weights.keySet().containsAll(loads.keySet())
                 && spread.getMax() <= tolerance * spread.getMin()) return transferTargets;
         int underWay = (int) IntStream.range(0, costs.length)
@@ -121,18 +119,48 @@ final class OwnerMoves {
                 boolean helps =
                         (fits && rowBudgets.isOver(owner)) || load(owner, 0) > LEVEL * load(follower.get(), cost);
                 if (!helps || drainBudget-- <= 0) continue;
-            } else if (weights.containsKey(owner) && (slow.contains(owner) || (swamped && standbys))) {
+            } else if (weights.containsKey(owner) && swamped && standbys) {
                 if (!fits || load(owner, 0) <= LEVEL * load(follower.get(), cost) || drainBudget-- <= 0) continue;
             } else if (weights.containsKey(owner)) {
                 if (budget <= 0 || !fits || load(owner, 0) <= tolerance * load(follower.get(), cost)) continue;
                 budget--;
             } else if (drainBudget-- <= 0) continue;
-            rowBudgets.move(owner, follower.get());
-            loads.merge(owner, -cost, Double::sum);
-            loads.merge(follower.get(), cost, Double::sum);
-            transferTargets.add(new Decision.PrepareTransfer(partition, follower.get()));
+            transferTargets.add(move(partition, owner, follower.get()));
         }
         return transferTargets;
+    }
+
+    /**
+     * Levels all owners in one round, by swaps with their standbys, which have nothing to load. Work flows from each node to
+     * its less loaded standbys, one partition for each pair in turn, and so reaches nodes that share no partition with it too.
+     */
+    List<Decision.PrepareTransfer> levelAtOnce() {
+        record Pair(String owner, String standby) {}
+        Map<Pair, Queue<Integer>> swappable = new LinkedHashMap<>();
+        for (int partition = 0; partition < costs.length; partition++) {
+            Placement placement = state.placement(partition);
+            var pair = new Pair(placement.assigned().owner().name(), placement.standby().name());
+            if (placement.hasTransferTarget() || !state.claims(partition).isEmpty()) continue;
+            if (weights.containsKey(pair.owner) && weights.containsKey(pair.standby) && placement.inSync().contains(pair.standby))
+                swappable.computeIfAbsent(pair, _ -> new ArrayDeque<>()).add(partition);
+        }
+        List<Decision.PrepareTransfer> transferTargets = new ArrayList<>();
+        for (int before = -1; before < transferTargets.size(); ) {
+            before = transferTargets.size();
+            swappable.forEach((pair, partitions) -> {
+                if (partitions.isEmpty() || !rowBudgets.fits(pair.owner, pair.standby)) return;
+                if (load(pair.owner, 0) > LEVEL * load(pair.standby, costs[partitions.element()]))
+                    transferTargets.add(move(partitions.remove(), pair.owner, pair.standby));
+            });
+        }
+        return transferTargets;
+    }
+
+    private Decision.PrepareTransfer move(int partition, String owner, String follower) {
+        rowBudgets.move(owner, follower);
+        loads.merge(owner, -costs[partition], Double::sum);
+        loads.merge(follower, costs[partition], Double::sum);
+        return new Decision.PrepareTransfer(partition, follower);
     }
 
     private double load(String node, double more) {
