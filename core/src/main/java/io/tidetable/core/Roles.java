@@ -72,6 +72,7 @@ final class Roles {
         heartbeats = new HeartbeatRole(context, lease.spread(), this::heartbeat);
         epochs.ingest.onReport(heartbeats::accompany);
         epochs.executor.onPrepared(() -> {
+            epochs.ingest.prepared();
             reading.reportPools();
             heartbeats.accompany();
         });

@@ -380,6 +380,11 @@ public final class IngestService {
         reporter.tick(tick);
     }
 
+    /** Call when this node has done its part of an epoch. */
+    public void prepared() {
+        reporter.prepared();
+    }
+
     private void refuseIfDropped(StreamId id, Backlog stream) {
         if (stream.heldBytes() == 0
                 || !OutdatedBatches.isDropped(id.source(), state.job().catalog())) return;
