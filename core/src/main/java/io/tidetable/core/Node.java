@@ -154,6 +154,10 @@ public final class Node {
                 Roles member = roles;
                 if (member != null) member.reads().publish();
             }
+            case ToMember.Shed shed -> {
+                Roles member = roles;
+                if (member != null) member.shed(shed.streams());
+            }
             case ToMember.Lease granted -> {
                 lease.renew(from, granted);
                 if (context.now() < lease.freshUntilNanos()) context.workers().mayYield(true);

@@ -16,6 +16,7 @@ import io.tidetable.core.message.ToLog;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.message.ToProbe;
 import io.tidetable.core.message.ToReplicator;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.read.OwnReads;
 import io.tidetable.core.read.Reads;
 import io.tidetable.core.replica.Replicas;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** What a node does as a member. It hands each change of the state, each beat and each message to the {@link Role}s. */
@@ -130,6 +132,10 @@ final class Roles {
     private void confirmAtOnce() {
         lease.spread().confirm();
         context.ports().links().flush();
+    }
+
+    void shed(List<StreamId> streams) {
+        epochs.ingest.shed(Set.copyOf(streams));
     }
 
     void renewed() {

@@ -380,6 +380,11 @@ public final class IngestService {
         reporter.tick(tick);
     }
 
+    /** Sends those streams' live producers to other nodes. What they have sent here may still commit. */
+    public void shed(Set<StreamId> surplus) {
+        lag.shed(surplus);
+    }
+
     /** Call when this node has done its part of an epoch. */
     public void prepared() {
         reporter.prepared();

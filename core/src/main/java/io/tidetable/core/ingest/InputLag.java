@@ -196,6 +196,10 @@ final class InputLag {
         progressReports.turnedAway(stream);
     }
 
+    void shed(Set<StreamId> surplus) {
+        progressReports.shed(surplus);
+    }
+
     void turnAway(String why) {
         progressReports.turnAway(why);
         if (!context.state().participates(context.self())) progressReports.forgetAll();

@@ -223,10 +223,19 @@ final class ProgressReports {
 
     /** Sends every producer to another node. Each counts here until it says that it has found one. */
     void turnAway(String why) {
-        for (Producer producer : producers.values()) {
-            producer.turnedAway = true;
-            if (producer.held != null) reply(producer, new Reply.Refused(producer.held.id(), Refusal.UNAVAILABLE, why));
-        }
+        producers.values().forEach(producer -> turnAway(producer, why));
+    }
+
+    /** The same for the live producers of some streams, if they can be told now. */
+    void shed(Set<StreamId> streams) {
+        for (Producer producer : producers.values())
+            if (producer.held != null && !producer.bulk && streams.contains(producer.stream))
+                turnAway(producer, "this node has more than its share of the input");
+    }
+
+    private void turnAway(Producer producer, String why) {
+        producer.turnedAway = true;
+        if (producer.held != null) reply(producer, new Reply.Refused(producer.held.id(), Refusal.UNAVAILABLE, why));
     }
 
     /** The epoch will hold all that the producers were given before this moment. Empty while one has not said. */

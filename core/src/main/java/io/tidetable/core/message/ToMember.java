@@ -2,6 +2,7 @@ package io.tidetable.core.message;
 
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.engine.SnapshotPart;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.codec.Lossy;
@@ -143,6 +144,10 @@ public sealed interface ToMember extends FromController {
     record Sentence(String node, long fromNanos, long untilNanos, int doublings, String reason) {}
 
     record Crashes(String node, int count, long lastNanos) {}
+
+    /** The member has more than its share of the input, and is to send the producers of these streams to other nodes. */
+    @Tag(0x73d1)
+    record Shed(List<StreamId> streams) implements ToMember {}
 
     @Tag(0x2bde)
     record Answer(long ticket, @Lossy Reply reply) implements ToMember {}

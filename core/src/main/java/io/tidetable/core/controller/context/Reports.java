@@ -3,6 +3,7 @@ package io.tidetable.core.controller.context;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -142,6 +143,17 @@ public final class Reports {
         return reports.values().stream()
                 .flatMap(report -> report.input().demands().stream())
                 .toList();
+    }
+
+    /** The bytes of each stream that each member has offered. */
+    public Map<Peer, Map<StreamId, Long>> offeredBytes() {
+        Map<Peer, Map<StreamId, Long>> offered = new LinkedHashMap<>();
+        reports.forEach((member, report) -> {
+            Map<StreamId, Long> streams = new LinkedHashMap<>();
+            report.input().ranges().forEach(range -> streams.merge(range.stream(), range.bytes(), Long::sum));
+            offered.put(member, streams);
+        });
+        return offered;
     }
 
     public boolean hasUpdates() {

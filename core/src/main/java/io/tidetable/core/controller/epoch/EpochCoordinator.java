@@ -6,6 +6,7 @@ import io.tidetable.core.controller.context.Tally;
 import io.tidetable.core.controller.health.TaskTimes;
 import io.tidetable.core.controller.input.Freshness;
 import io.tidetable.core.controller.input.InputAdmission;
+import io.tidetable.core.controller.input.StreamSpread;
 import io.tidetable.core.controller.membership.Leases;
 import io.tidetable.core.controller.placement.PartitionCosts;
 import io.tidetable.core.controller.time.EpochTime;
@@ -74,6 +75,7 @@ public final class EpochCoordinator {
     private final Reports reports;
     private final Orders orders;
     private final Beat beat;
+    private final StreamSpread spread = new StreamSpread();
     private final LastUpdates lastUpdates = new LastUpdates();
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
     private Phase phase = Phase.WAITING;
@@ -328,6 +330,7 @@ public final class EpochCoordinator {
         // One owner reads all of a large batch, or spills for a hot key, so such an epoch says nothing of who is slow.
         if (!input.heldWorkBack() && !spilled)
             tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
+        spreadStreams();
         lastUpdates.committed();
         costs.committed(prepared.values());
         outputDeadlines.committed(prepared.values());
@@ -351,6 +354,14 @@ public final class EpochCoordinator {
                 millis(openNanos - tickNanos),
                 millis(preparedNanos - openNanos),
                 millis(context.now() - preparedNanos)));
+    }
+
+    /** Just after a commit, producers have least to send again. */
+    private void spreadStreams() {
+        if (tasks.busy() && context.tuning().balance())
+            spread.committed(reports.offeredBytes(), tasks.speeds()::of)
+                    .forEach((member, streams) -> context.send(member, new ToMember.Shed(streams)));
+        else spread.clear();
     }
 
     private void passed(EpochStep step, long number, long amount) {

@@ -103,15 +103,21 @@ public final class Speeds {
         boolean grants = worthNanos >= WORTH_CHECK_PERIODS * periodNanos && !gauges.isEmpty();
         // The fastest quarter get full shares, so that one very fast machine does not get most of the rows.
         double full = gauges.isEmpty() ? 1 : quantile(gauges.values().stream().mapToDouble(gauge -> gauge.slowness), 0.25);
+        boolean anySlow = anySlow();
         double rise = (double) nanos / (RECOVERY_CHECK_PERIODS * periodNanos);
         for (Gauge gauge : gauges.values()) {
             double speed = measured ? Math.clamp(full / gauge.slowness, LEAST, 1) : 1;
             gauge.granted = grants ? speed : Math.max(gauge.granted, Math.min(gauge.granted + rise, speed));
         }
         if (grants) worthNanos = 0;
-        news |= grants;
+        // The balancer's tolerance would leave a recovered owner short of its share for good.
+        news |= grants || (anySlow && !anySlow());
         measured = false;
         worthwhile = false;
+    }
+
+    private boolean anySlow() {
+        return gauges.values().stream().anyMatch(gauge -> gauge.granted < 1);
     }
 
     private static double quantile(DoubleStream values, double share) {
