@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class EpochExecutor {
+    /** For so long an aborted epoch's running tasks may end by themselves. Most take a few milliseconds. */
+    private static final long TASK_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final class Run {
         final long routingVersion;
         final ToExecutor.Open open;
@@ -234,6 +238,8 @@ public final class EpochExecutor {
             release(ending);
             released.run();
         }));
+        if (ending.overflowed) ending.work.cutShort();
+        else if (ending.running) context.host().after(TASK_GRACE_NANOS, ending.work::cutShort);
     }
 
     private void release(Run ending) {

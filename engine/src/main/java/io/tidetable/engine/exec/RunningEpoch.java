@@ -77,7 +77,7 @@ final class RunningEpoch implements EpochRun {
     private long peakBytes;
     private int rounds;
     private int running;
-    private boolean aborted;
+    private volatile boolean aborted;
 
     RunningEpoch(
             CompiledProgram program,
@@ -162,7 +162,7 @@ final class RunningEpoch implements EpochRun {
         Function<Queue<Slices.Slice>, List<byte[]>> task = share -> {
             inScratch(budget, scratch -> work(scratch, round, inbox, share, budget))
                     .ifPresent(outputs::add);
-            return working.decrementAndGet() > 0 || budget.overflowed()
+            return working.decrementAndGet() > 0 || aborted || budget.overflowed()
                     ? List.of()
                     : join(List.copyOf(outputs), budget);
         };
@@ -265,9 +265,13 @@ final class RunningEpoch implements EpochRun {
     @Override
     public void abort(Runnable done) {
         aborted = true;
-        latest.end();
         waitingForAbort.add(done);
         if (running == 0) dropVersions();
+    }
+
+    @Override
+    public void cutShort() {
+        latest.end();
     }
 
     private WorkerOutput work(
@@ -275,7 +279,7 @@ final class RunningEpoch implements EpochRun {
         scratch.foldExecutor.checkNext();
         scratch.shuffle.spend(budget);
         Runs runs = inbox.runs();
-        while (!budget.overflowed()) {
+        while (!aborted && !budget.overflowed()) {
             Slices.Slice slice = waiting.poll();
             if (slice == null) break;
             // The lineage of a whole slice of spilled input might not fit in memory.

@@ -299,6 +299,11 @@ final class SteadyEngine implements Engine {
             real.abort(done);
         }
 
+        @Override
+        public void cutShort() {
+            real.cutShort();
+        }
+
         private static Outcome steady(Outcome real) {
             long busyNanos = (1 + real.records()) * NANOS_PER_RECORD;
             return new Outcome(

@@ -34,6 +34,9 @@ public final class Speeds {
     /** A granted speed rises from 0 to 1 in so many, unless the owner is still measured to be slow. */
     private static final int RECOVERY_CHECK_PERIODS = 100;
 
+    /** A measured speed wavers by this factor. A granted one that followed it upwards would end at its peaks. */
+    private static final double NOISE = 1.15;
+
     /** Rounds that take less than an interval over this number say little of speeds. */
     private static final int MEASURABLE_DIVISOR = 50;
 
@@ -107,7 +110,8 @@ public final class Speeds {
         double rise = (double) nanos / (RECOVERY_CHECK_PERIODS * periodNanos);
         for (Gauge gauge : gauges.values()) {
             double speed = measured ? Math.clamp(full / gauge.slowness, LEAST, 1) : 1;
-            gauge.granted = grants ? speed : Math.max(gauge.granted, Math.min(gauge.granted + rise, speed));
+            if (grants) gauge.granted = speed;
+            else if (speed > Math.min(NOISE * gauge.granted, 1 / NOISE)) gauge.granted = Math.min(1, gauge.granted + rise);
         }
         if (grants) worthNanos = 0;
         // The balancer's tolerance would leave a recovered owner short of its share for good.

@@ -173,4 +173,10 @@ public interface EpochRun {
 
     /** At any point. Waits for running work, drops this epoch's versions, and calls back. A round under way never does. */
     void abort(Runnable done);
+
+    /**
+     * After {@link #abort}: ends the tasks that are still running, at their next record. That takes a branch that no fold has taken
+     * before, so the JVM throws the job's compiled code away, and the next epochs take three times as long.
+     */
+    void cutShort();
 }
