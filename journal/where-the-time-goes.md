@@ -65,3 +65,7 @@ Nothing is full at 30 million but the slowest server of each step. The last run 
 2. **It never rests.** It moved 8,900 partitions in four runs. Each round of moves voids all input that has been routed.
 3. **Streams pile up.** Servers had 0 to 4 of the 64 streams. A producer that loses its node turns to the next in the list, so one server ended with seven. It was last to report in 87% of the epochs, and never caught up.
 4. **A slowed server was fenced after 5.2 s.** Eight busy loops shared its cores.
+
+## 200 GB of wide rows
+
+**The question:** do 64 servers carry 1x's events on 200 GB of rows, through a death, its repair and a restart of all? One machine has neither the memory nor the disk.
