@@ -29,7 +29,7 @@ public final class Speeds {
     private static final int WORTH_CHECK_PERIODS = 3;
 
     /** A measured speed is a mean over about so many. */
-    private static final int MEAN_CHECK_PERIODS = 4;
+    private static final int MEAN_CHECK_PERIODS = 2;
 
     /** A granted speed rises from 0 to 1 in so many, unless the owner is still measured to be slow. */
     private static final int RECOVERY_CHECK_PERIODS = 100;

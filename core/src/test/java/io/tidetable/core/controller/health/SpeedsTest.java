@@ -37,7 +37,7 @@ class SpeedsTest {
         Arrays.fill(slowness, 25, 30, 2.5);
         assertThat(roundsOfMovesIn(600, true)).isBetween(1, 3);
         for (int i = 0; i < owners.size(); i++)
-            assertThat(speeds.of(owners.get(i)) * slowness[i]).isCloseTo(1, within(0.25));
+            assertThat(speeds.of(owners.get(i)) * slowness[i]).isCloseTo(1, within(0.2));
         assertThat(speeds.notes(owners)).anyMatch(note -> note.startsWith("n29 has been slow"));
     }
 
