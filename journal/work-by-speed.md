@@ -1,5 +1,49 @@
 # Sharing out work by measured speed
 
-**The question, written before the cluster was started:** does an epoch get shorter on the same 30 servers if owners get work by their measured speed, in one round of moves? The old build runs in turn with the new.
+## The problem
 
-**The next question:** does 20 million stay fresh through a slowed and a killed server, once streams are spread and lost packets are resent soon?
+[The first table](where-the-time-goes.md) showed owners waiting for a slower one for 47% of an epoch, on 30 servers whose speeds differ 2.3 times. The balancer made that worse in three ways.
+
+- **It measured the wrong time.** An owner's time included its report and two trips through the network. So the less work an owner had, the slower it seemed, and its share fell to the floor. Eleven healthy servers ended with 69 to 85 partitions, and the rest with 172.
+- **It moved partitions after every second epoch, for ever.** A round of moves voids all routed input. Behind a backlog, the next epoch opened after 230 to 290 ms where the others took 40 to 60.
+- **Nothing spread the input.** A producer that lost its node turned to the next in the list. One server ended with 7 of 64 streams, which is more than `epoch-size` lets it give, so reads never turned fresh again.
+
+The question for each cluster was: on the same machines, do these changes shorten an epoch, and does 20 million a second then stay fresh through a slowed and a killed server?
+
+## The rules
+
+| rule | class |
+| --- | --- |
+| An owner's speed is its work over the time for which its own rounds ran. Work is counted as the balancer counts it. An owner with a very hot partition is left out. | `TaskTimes`, `Speeds` |
+| The balancer gets new speeds only if, for 3 s of busy epochs, they would have shortened the slowest owner's rounds by 30% and by 25 ms. | `Speeds` |
+| It then levels all owners in one round, by swaps with their standbys. | `OwnerMoves.levelAtOnce` |
+| While epochs are busy, swaps wait for one another, for up to 2 s. | `Swaps` |
+| A node with 1.5 times its share of the input sends producers away, down to 1.15 times. It uses the refusal of a draining node, which the clients of 0.8.0 obey too. | `StreamSpread` |
+| A producer that loses its node chooses the next by chance. | `Pipeline` |
+| An aborted epoch's running tasks get 50 ms to end by themselves. | `EpochExecutor` |
+
+The last rule comes from a recording of the JVMs. An abort ended the running folds through a branch that they had never taken, so nearly all servers threw the job's compiled code away in the same millisecond.
+On one heir, the first large epoch after a death took 1,390 ms of processor time where 380 was usual.
+
+## What it gained
+
+The first four rules were timed against the old build on the same 30 servers, once each, with 30 million events a second offered. That build also routed ahead, as the next section describes.
+
+| | old | new |
+| --- | --- | --- |
+| events committed in a second | 28.2 million | 29.7 million, which is all |
+| mean ms from tick to commit | 770 | 529 |
+| until the last server has routed | 153 | 62 |
+| partitions of an owner | 90 to 209 | 101 to 159 |
+| mean ms of stage 1, on the fastest and the slowest owner | 129 and 397 | 108 and 215 |
+| read p99 of the median load machine and second, ms | 44 | 27 |
+
+Reads were stale in both, since two epochs of 529 ms are over the limit. Spreading the streams was timed on other hosts. The busiest server then routed 1.4 times the median's input, where it had routed 2 to 3 times.
+
+## What failed
+
+| option | result |
+| --- | --- |
+| Route ahead again when a late epoch is prepared | Its gain was not timed alone. It makes reports quick in an overload, and the controller tells an overload by the time of reports and tasks. `FencingTest` then saw a healthy node fenced, so it was taken out. |
+| Have TCP resend after 30 ms, by `TCP_RTO_MIN_US` | One epoch in 25 waits 200 ms for one block, which looks like a lost packet. With the option such waits remained, and retransmissions tripled. These machines' tunnels are TCP connections themselves, so the loss is probably theirs. It may pay on a real network. |
+| A mean of speeds over 4 s | The first grant came before the mean had settled, and was a quarter off. It is now 2 s. |

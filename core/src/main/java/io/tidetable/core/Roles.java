@@ -74,7 +74,6 @@ final class Roles {
         heartbeats = new HeartbeatRole(context, lease.spread(), this::heartbeat);
         epochs.ingest.onReport(heartbeats::accompany);
         epochs.executor.onPrepared(() -> {
-            epochs.ingest.prepared();
             reading.reportPools();
             heartbeats.accompany();
         });

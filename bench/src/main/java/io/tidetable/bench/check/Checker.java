@@ -58,7 +58,8 @@ public final class Checker {
             IntStream numbers = IntStream.range(0, workload.plan().keys().of(side));
             portionKeys.put(
                     side,
-                    numbers.parallel().filter(number -> portion.has(new Target(side, number)))
+                    numbers.parallel()
+                            .filter(number -> portion.has(new Target(side, number)))
                             .toArray());
         }
         int[] viewers = Objects.requireNonNull(portionKeys.get(Side.VIEWERS));

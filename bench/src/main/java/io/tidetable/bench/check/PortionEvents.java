@@ -20,7 +20,8 @@ record PortionEvents(Workload workload, long startMillis, BitSet viewers, BitSet
         List<History.Range> pieces = new ArrayList<>();
         for (History.Range range : ranges)
             for (long from = range.from(); from < range.to(); from += PIECE_EVENTS)
-                pieces.add(new History.Range(range.stream(), range.name(), from, Math.min(range.to(), from + PIECE_EVENTS)));
+                pieces.add(new History.Range(
+                        range.stream(), range.name(), from, Math.min(range.to(), from + PIECE_EVENTS)));
         for (int first = 0; first < pieces.size(); first += PIECES_AT_ONCE)
             pieces.subList(first, Math.min(pieces.size(), first + PIECES_AT_ONCE)).parallelStream()
                     .map(this::make)

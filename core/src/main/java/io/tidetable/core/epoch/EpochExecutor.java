@@ -422,8 +422,8 @@ public final class EpochExecutor {
             if (current.aborting) return;
             context.host().passed(EpochStep.PREPARED, current.epoch(), current.replicas.size());
             onPrepared.run();
-            context.tellController(
-                    new ToController.Ran(current.epoch(), current.waitedNanos + context.now() - current.ranNanos, current.busyNanos));
+            context.tellController(new ToController.Ran(
+                    current.epoch(), current.waitedNanos + context.now() - current.ranNanos, current.busyNanos));
             context.tellController(prepared);
             replicas.prepared();
         });

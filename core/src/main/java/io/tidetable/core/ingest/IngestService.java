@@ -385,11 +385,6 @@ public final class IngestService {
         lag.shed(surplus);
     }
 
-    /** Call when this node has done its part of an epoch. */
-    public void prepared() {
-        reporter.prepared();
-    }
-
     private void refuseIfDropped(StreamId id, Backlog stream) {
         if (stream.heldBytes() == 0
                 || !OutdatedBatches.isDropped(id.source(), state.job().catalog())) return;

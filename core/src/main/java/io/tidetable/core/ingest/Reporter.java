@@ -180,11 +180,6 @@ final class Reporter {
                                 .after(Math.min(waitNanos, context.host().pausedNanos() - pausedBefore), giveUp));
     }
 
-    /** Call when this node has done its part of an epoch. If that took long, much has arrived since it last routed ahead. */
-    void prepared() {
-        if (context.now() - tickNanos > context.tuning().beatNanos(state.intervalNanos()) * ROUTING_AHEAD) routeAhead();
-    }
-
     /** The last epoch has mostly ended by now, and the next must wait for whatever is left to route at its tick. */
     private void routeAhead() {
         streams.stream().filter(Backlog::worthRouting).forEach(stream -> tasks.start(stream, true));

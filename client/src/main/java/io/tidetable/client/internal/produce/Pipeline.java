@@ -242,7 +242,9 @@ final class Pipeline implements ProgressReporter.Stream {
         node = null;
         refusedNanos = OptionalLong.empty();
         // If all producers of a lost node turned to the next in the list, that one would have twice the input.
-        turn += 1 + ThreadLocalRandom.current().nextInt(Math.max(1, dispatcher.view().members().size() - 1));
+        turn += 1
+                + ThreadLocalRandom.current()
+                        .nextInt(Math.max(1, dispatcher.view().members().size() - 1));
         windowBytes = options.pendingBytes();
         // In an outage it goes from node to node. A window's worth for each would swamp this thread, and so silence its
         // progress reports.

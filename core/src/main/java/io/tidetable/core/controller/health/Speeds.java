@@ -105,13 +105,15 @@ public final class Speeds {
         worthNanos = Math.max(0, worthNanos + (worthwhile ? nanos : -nanos / 2));
         boolean grants = worthNanos >= WORTH_CHECK_PERIODS * periodNanos && !gauges.isEmpty();
         // The fastest quarter get full shares, so that one very fast machine does not get most of the rows.
-        double full = gauges.isEmpty() ? 1 : quantile(gauges.values().stream().mapToDouble(gauge -> gauge.slowness), 0.25);
+        double full =
+                gauges.isEmpty() ? 1 : quantile(gauges.values().stream().mapToDouble(gauge -> gauge.slowness), 0.25);
         boolean anySlow = anySlow();
         double rise = (double) nanos / (RECOVERY_CHECK_PERIODS * periodNanos);
         for (Gauge gauge : gauges.values()) {
             double speed = measured ? Math.clamp(full / gauge.slowness, LEAST, 1) : 1;
             if (grants) gauge.granted = speed;
-            else if (speed > Math.min(NOISE * gauge.granted, 1 / NOISE)) gauge.granted = Math.min(1, gauge.granted + rise);
+            else if (speed > Math.min(NOISE * gauge.granted, 1 / NOISE))
+                gauge.granted = Math.min(1, gauge.granted + rise);
         }
         if (grants) worthNanos = 0;
         // The balancer's tolerance would leave a recovered owner short of its share for good.

@@ -64,7 +64,9 @@ public final class TaskTimes {
     }
 
     public void ticked() {
-        speeds.ticked(context.now() - tickNanos, state.members().stream().map(Member::peer).toList());
+        speeds.ticked(
+                context.now() - tickNanos,
+                state.members().stream().map(Member::peer).toList());
         busyNanos.clear();
         tickNanos = context.now();
         reads.replaceAll((_, count) -> count / 2);
@@ -99,7 +101,11 @@ public final class TaskTimes {
         measured = true;
         late = epochNanos > LATE_SHARE * state.intervalNanos();
         busy = epochNanos > BUSY_SHARE * state.intervalNanos();
-        speeds.measure(efforts(prepared), Math.max(epochNanos, context.tuning().beatNanos(state.intervalNanos())), state.intervalNanos(), busy);
+        speeds.measure(
+                efforts(prepared),
+                Math.max(epochNanos, context.tuning().beatNanos(state.intervalNanos())),
+                state.intervalNanos(),
+                busy);
         if (!late) return;
         double usualRecords = Math.max(1, median(prepared.entrySet().stream().mapToLong(this::records)));
         double usualUpdates =
@@ -124,7 +130,9 @@ public final class TaskTimes {
      * has more records than most owners is left out, since that task would be as slow on any other.
      */
     private Map<Peer, Speeds.Effort> efforts(Map<Peer, ToController.Prepared> prepared) {
-        double all = prepared.values().stream().mapToLong(report -> touched(report).getSum()).sum();
+        double all = prepared.values().stream()
+                .mapToLong(report -> touched(report).getSum())
+                .sum();
         double perPartition = FEW_RECORDS + all / state.partitions();
         Map<Peer, Speeds.Effort> efforts = new LinkedHashMap<>();
         prepared.forEach((owner, report) -> {
@@ -137,7 +145,9 @@ public final class TaskTimes {
     }
 
     private static LongSummaryStatistics touched(ToController.Prepared report) {
-        return report.touched().stream().mapToLong(ToController.Touched::records).summaryStatistics();
+        return report.touched().stream()
+                .mapToLong(ToController.Touched::records)
+                .summaryStatistics();
     }
 
     /** Whether the last tick's epoch was long enough for a round of moves to make it late. */
@@ -161,7 +171,8 @@ public final class TaskTimes {
     }
 
     private long records(Map.Entry<Peer, ToController.Prepared> report) {
-        return eventsRead.getOrDefault(report.getKey(), 0L) + touched(report.getValue()).getSum();
+        return eventsRead.getOrDefault(report.getKey(), 0L)
+                + touched(report.getValue()).getSum();
     }
 
     private static long median(LongStream values) {

@@ -40,15 +40,17 @@ public final class StreamSpread {
      * @param capacity how much a member can take, in any unit
      * @return the streams that each member should give up now
      */
-    public Map<Peer, List<StreamId>> committed(Map<Peer, Map<StreamId, Long>> offered, ToDoubleFunction<Peer> capacity) {
+    public Map<Peer, List<StreamId>> committed(
+            Map<Peer, Map<StreamId, Long>> offered, ToDoubleFunction<Peer> capacity) {
         bytes.keySet().retainAll(offered.keySet());
         offered.forEach((member, streams) -> {
             Map<StreamId, Long> own = bytes.computeIfAbsent(member, _ -> new LinkedHashMap<>());
             streams.forEach((stream, size) -> own.merge(stream, size, Long::sum));
         });
         if (++epochs < EPOCHS) return Map.of();
-        double perCapacity = bytes.values().stream().mapToDouble(StreamSpread::sum).sum()
-                / bytes.keySet().stream().mapToDouble(capacity).sum();
+        double perCapacity =
+                bytes.values().stream().mapToDouble(StreamSpread::sum).sum()
+                        / bytes.keySet().stream().mapToDouble(capacity).sum();
         Map<Peer, List<StreamId>> surplus = new LinkedHashMap<>();
         bytes.forEach((member, own) -> surplus.put(member, surplus(own, perCapacity * capacity.applyAsDouble(member))));
         surplus.values().removeIf(List::isEmpty);

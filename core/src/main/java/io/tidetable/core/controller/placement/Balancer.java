@@ -97,7 +97,11 @@ public final class Balancer {
         boolean pressing = stopping || !full.isEmpty();
         // What was levelled without a node that is restarting would be moved again at its return.
         boolean forLoad = context.tuning().balance() && !state.nodes().awaitsRestart();
-        if (forLoad && !pressing && !hurried && fit.size() >= ReplicaSet.SIZE && tasks.speeds().hasNews()) return levelBySpeed(fit);
+        if (forLoad
+                && !pressing
+                && !hurried
+                && fit.size() >= ReplicaSet.SIZE
+                && tasks.speeds().hasNews()) return levelBySpeed(fit);
         if (!room && !pressing && !hurried) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A transfer target holds back checkpoints, so its move is ended even where no new move is possible.
@@ -174,15 +178,16 @@ public final class Balancer {
                 .forEach((peer, heartbeat) ->
                         rowBudgets.put(peer.name(), heartbeat.vitals().room()));
         return new OwnerMoves(
-                        state,
-                        fit.stream().map(this::atItsSpeed).toList(),
-                        full,
-                        new RowBudgets(rowBudgets),
-                        costs.costs(),
-                        context.tuning().standbys());
+                state,
+                fit.stream().map(this::atItsSpeed).toList(),
+                full,
+                new RowBudgets(rowBudgets),
+                costs.costs(),
+                context.tuning().standbys());
     }
 
-    private void nameTransferTargets(List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
+    private void nameTransferTargets(
+            List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
         List<Decision.PrepareTransfer> transferTargets = ownerMoves(fit, full)
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
@@ -215,7 +220,10 @@ public final class Balancer {
     private static Map<String, Set<Integer>> warm(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit) {
         Map<String, Set<Integer>> warm = new HashMap<>();
         for (Member member : fit)
-            warm.put(member.name(), Set.copyOf(Objects.requireNonNull(heartbeats.get(member.peer())).warm()));
+            warm.put(
+                    member.name(),
+                    Set.copyOf(Objects.requireNonNull(heartbeats.get(member.peer()))
+                            .warm()));
         return warm;
     }
 }

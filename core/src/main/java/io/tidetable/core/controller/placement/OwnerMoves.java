@@ -139,9 +139,12 @@ final class OwnerMoves {
         Map<Pair, Queue<Integer>> swappable = new LinkedHashMap<>();
         for (int partition = 0; partition < costs.length; partition++) {
             Placement placement = state.placement(partition);
-            var pair = new Pair(placement.assigned().owner().name(), placement.standby().name());
+            var pair = new Pair(
+                    placement.assigned().owner().name(), placement.standby().name());
             if (placement.hasTransferTarget() || !state.claims(partition).isEmpty()) continue;
-            if (weights.containsKey(pair.owner) && weights.containsKey(pair.standby) && placement.inSync().contains(pair.standby))
+            if (weights.containsKey(pair.owner)
+                    && weights.containsKey(pair.standby)
+                    && placement.inSync().contains(pair.standby))
                 swappable.computeIfAbsent(pair, _ -> new ArrayDeque<>()).add(partition);
         }
         List<Decision.PrepareTransfer> transferTargets = new ArrayList<>();

@@ -50,13 +50,16 @@ final class Swaps {
             long since = namedNanos.computeIfAbsent(partition, _ -> now);
             if (level != null && level.contains(partition)) {
                 ready.add(partition);
-            } else if (level == null || now - since > context.tuning().stallAfter().toNanos() * 20) {
+            } else if (level == null
+                    || now - since > context.tuning().stallAfter().toNanos() * 20) {
                 // A transfer target holds back checkpoints, so it is not waited for for ever.
                 moves.put(partition, new Decision.PrepareTransfer(partition, ""));
             }
         }
         boolean gathered = ready.size() >= underWay() - underWay() / STRAGGLERS_DIVISOR
-                || ready.stream().anyMatch(partition -> now - namedNanos.getOrDefault(partition, now) > GATHERING_INTERVALS * state.intervalNanos());
+                || ready.stream()
+                        .anyMatch(partition -> now - namedNanos.getOrDefault(partition, now)
+                                > GATHERING_INTERVALS * state.intervalNanos());
         if (gathered || !gathering) ready.forEach(partition -> moves.put(partition, swap(partition)));
     }
 

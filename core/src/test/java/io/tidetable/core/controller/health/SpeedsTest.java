@@ -64,7 +64,8 @@ class SpeedsTest {
             Map<Peer, Speeds.Effort> efforts = new LinkedHashMap<>();
             for (int i = 0; i < owners.size(); i++) {
                 double work = speeds.of(owners.get(i)) / mean;
-                efforts.put(owners.get(i), new Speeds.Effort(work, (long) (work * slowness[i] * ROUND_NANOS * noise.nextDouble(0.7, 1.3))));
+                efforts.put(owners.get(i), new Speeds.Effort(work, (long)
+                        (work * slowness[i] * ROUND_NANOS * noise.nextDouble(0.7, 1.3))));
             }
             speeds.measure(efforts, EPOCH_NANOS, INTERVAL_NANOS, busy);
             speeds.ticked(EPOCH_NANOS, owners);

@@ -18,7 +18,9 @@ class StreamSpreadTest {
     void aCrowdedMemberKeepsALittleMoreThanItsShare() {
         Peer crowded = member("s", 7, 100);
         for (int count : new int[] {3, 2, 2, 2, 1, 1, 1, 1, 0}) member("s", count, 100);
-        assertThat(surplus(_ -> 1)).containsOnlyKeys(crowded).allSatisfy((_, streams) -> assertThat(streams).hasSize(4));
+        assertThat(surplus(_ -> 1))
+                .containsOnlyKeys(crowded)
+                .allSatisfy((_, streams) -> assertThat(streams).hasSize(4));
     }
 
     @Test
@@ -47,7 +49,8 @@ class StreamSpreadTest {
 
     private Map<Peer, List<StreamId>> surplus(ToDoubleFunction<Peer> capacity) {
         var spread = new StreamSpread();
-        for (int epoch = 1; epoch < 8; epoch++) assertThat(spread.committed(offered, capacity)).isEmpty();
+        for (int epoch = 1; epoch < 8; epoch++)
+            assertThat(spread.committed(offered, capacity)).isEmpty();
         return spread.committed(offered, capacity);
     }
 }
