@@ -4,11 +4,13 @@ import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
 
-/** The lineage that has reached a standby and is not folded yet. An epoch's parts may come in any order. */
+/**
+ * The lineage that has reached a standby and is not folded yet. Parts may come in any order. Only the oldest epoch is ever looked
+ * at, so a standby that is behind costs the protocol thread no more than one that is level.
+ */
 public final class Arrivals {
     /** A chunk that stays in its batch, so that the worker which folds it is the first to fetch it from memory. */
     public record Part(ChunkId id, int bytes, ChunkBatch batch, int index) {
@@ -21,34 +23,32 @@ public final class Arrivals {
         }
     }
 
-    private static final Comparator<Part> IN_ORDER =
-            Comparator.comparingInt(part -> part.id().part());
-
+    /** In the order of their epochs, and then of their numbers. */
     private final List<Part> parts = new ArrayList<>(2);
 
     public void add(Part part) {
-        parts.add(part);
+        int at = parts.size();
+        while (at > 0 && follows(parts.get(at - 1).id(), part.id())) at--;
+        parts.add(at, part);
     }
 
-    /** Forgets the lineage of those epochs, and returns its bytes. */
-    public long drop(LongPredicate epochs) {
+    private static boolean follows(ChunkId one, ChunkId other) {
+        return one.to() != other.to() ? one.to() > other.to() : one.part() > other.part();
+    }
+
+    /** Forgets the oldest epochs, up to the first that is wanted, and returns their bytes. */
+    public long dropWhile(LongPredicate unwanted) {
         long bytes = 0;
-        for (int i = parts.size() - 1; i >= 0; i--) {
-            if (epochs.test(parts.get(i).id().to())) bytes += parts.remove(i).bytes();
-        }
+        while (!parts.isEmpty() && unwanted.test(parts.getFirst().id().to())) bytes += parts.removeFirst().bytes();
         return bytes;
     }
 
-    /** All parts of an epoch that follows that head, or none. */
+    /** All parts of the oldest epoch, if it is whole and follows that head. Otherwise none. */
     public List<Part> after(long head) {
-        for (Part last : parts) {
-            ChunkId id = last.id();
-            if (!id.last() || id.from() != head) continue;
-            List<Part> ofEpoch = new ArrayList<>(id.part() + 1);
-            for (Part part : parts) if (part.id().to() == id.to()) ofEpoch.add(part);
-            if (ofEpoch.size() != id.part() + 1) continue;
-            ofEpoch.sort(IN_ORDER);
-            return ofEpoch;
+        for (int at = 0; at < parts.size(); at++) {
+            ChunkId id = parts.get(at).id();
+            if (id.from() != head || id.part() != at || id.to() != parts.getFirst().id().to()) break;
+            if (id.last()) return List.copyOf(parts.subList(0, at + 1));
         }
         return List.of();
     }

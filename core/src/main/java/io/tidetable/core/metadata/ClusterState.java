@@ -213,7 +213,9 @@ public final class ClusterState implements ControlLog.Machine {
     }
 
     public boolean recentlyCommitted(long epoch) {
-        return recent.stream().anyMatch(e -> e.epoch() == epoch);
+        int at = recent.size() - 1;
+        while (at > 0 && recent.get(at).epoch() > epoch) at--;
+        return recent.get(at).epoch() == epoch;
     }
 
     /** {@link #recentlyCommitted} knows of no epoch before this one. */

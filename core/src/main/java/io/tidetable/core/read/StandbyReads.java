@@ -13,6 +13,7 @@ final class StandbyReads {
 
     private final Context context;
     private final Reads reads;
+    private boolean anyWaits;
 
     StandbyReads(Context context, Reads reads) {
         this.context = context;
@@ -38,6 +39,13 @@ final class StandbyReads {
         return needed <= newest && (request.exact() ? needed : newest) <= standby.readableThrough();
     }
 
+    /** Whether a read has been found waiting for a standby since the last call. The caller must then try the waiting reads again. */
+    boolean takeAnyWaits() {
+        boolean any = anyWaits;
+        anyWaits = false;
+        return any;
+    }
+
     private void await(int partition, Request.Read request, Caller caller) {
         reads.await(
                 request,
@@ -45,7 +53,9 @@ final class StandbyReads {
                 request.waitMillis(),
                 () -> {
                     Replica standby = reads.view().standbys()[partition];
-                    return standby == null || canAnswer(reads.view(), standby, request);
+                    boolean ready = standby == null || canAnswer(reads.view(), standby, request);
+                    anyWaits |= !ready;
+                    return ready;
                 },
                 () -> reads.readAnyCopy(request, caller));
     }

@@ -90,7 +90,7 @@ final class StandbyApplier {
     }
 
     void forget(Replica replica) {
-        heldBytes -= replica.arrivals.drop(_ -> true);
+        heldBytes -= replica.arrivals.dropWhile(_ -> true);
     }
 
     /**
@@ -99,7 +99,7 @@ final class StandbyApplier {
      * @return false if it lacks committed lineage, which only a load can bring
      */
     boolean advance(Replica replica, boolean owned) {
-        heldBytes -= replica.arrivals.drop(epoch -> switch (fate(epoch)) {
+        heldBytes -= replica.arrivals.dropWhile(epoch -> switch (fate(epoch)) {
             case OPEN -> false;
             // The job that an older epoch ran may no longer be loaded.
             case COMMITTED ->
@@ -125,7 +125,7 @@ final class StandbyApplier {
         }
         if (replica.head == state.head(replica.partition())) return true;
         // The load will end at the head, and the open epoch's lineage is then needed from memory.
-        heldBytes -= replica.arrivals.drop(epoch -> fate(epoch) != Fate.OPEN);
+        heldBytes -= replica.arrivals.dropWhile(epoch -> fate(epoch) != Fate.OPEN);
         return false;
     }
 
@@ -166,7 +166,7 @@ final class StandbyApplier {
         // Readers of the last whole epoch must not see a partial one.
         boolean inPlace = saves && epoch <= state.wholeEpoch();
         if (inPlace) replica.readableFrom = Math.max(replica.readableFrom, epoch);
-        long bytes = replica.arrivals.drop(other -> other == epoch);
+        long bytes = replica.arrivals.dropWhile(other -> other == epoch);
         heldBytes -= bytes;
         replica.unsettledEpoch = epoch;
         plan(new Step(replica, lineage, bytes, inPlace ? Replay.OldVersions.GIVEN_UP : Replay.OldVersions.KEPT), owned);
