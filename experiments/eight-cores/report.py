@@ -105,14 +105,17 @@ if "time" in show:
     print("in turn epoch,up99,sync99,growing,C2,relief:", *rows)
 for section in (name for name in show if name.startswith("profile:")):
     _, threads, most, *kind = section.split(":")
-    leaves = collections.Counter()
+    leaves, whole_count = collections.Counter(), 0
     for path in glob.glob(f"{trace}/*.stacks"):
         for line in open(path):
             stack, count = line.rsplit(" ", 1)
             frames = stack.split(";")
             if re.match(rf"\[({threads})", frames[0]):
+                whole_count += int(count)
                 own = [frame for frame in frames if "tidetable" in frame and not re.search(r"/memory/|Lambda|Varints", frame)]
                 calls = [frame for frame in frames if "__x64_sys_" in frame]
+                if kind == ["all"]:
+                    leaves.update({frame.split("/")[-1]: int(count) for frame in own + calls if "lambda$" not in frame})
+                    continue
                 leaves[frames[-1].split("/")[-1] if kind else calls[0][10:-4] if calls else (own or frames)[-1].split("/")[-1]] += int(count)
-    whole_count = sum(leaves.values())
     print(f"{threads} {whole_count}, per mille:", *(f"{name.replace('lambda$', '').replace('_[k]', '')[:26]} {1000 * count // whole_count}" for name, count in leaves.most_common(int(most))))
