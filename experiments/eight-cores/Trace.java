@@ -29,6 +29,19 @@ public final class Trace {
         events.put(i + 1, System.nanoTime()).put(i + 2, a).put(i + 3, b).put(i + 4, c).put(i, kind);
     }
 
+    public static volatile java.util.concurrent.CountDownLatch syncing = new java.util.concurrent.CountDownLatch(0);
+
+    /** Has a bulk write wait for this node's journal, or keep out of a part of each commit group. */
+    public static void beforeBulk() {
+        long phase = Math.floorMod(java.time.Instant.now().getNano() + 1_000_000_000L * (System.currentTimeMillis() / 1000 % 3), 6_000_000L) / 1000;
+        if (phase < k("slot", 0)) java.util.concurrent.locks.LockSupport.parkNanos(1000 * (k("slot", 0) - phase));
+        try {
+            if (k("jf", 0) > 0) syncing.await(k("jf", 0), java.util.concurrent.TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     public static int name(Object o) {
         return names.computeIfAbsent(o, unused -> names.size());
     }

@@ -103,6 +103,26 @@ if "time" in show:
         u, s, b, used = updates[within(updates[:, 2], some)], syncs[within(syncs[:, 0], some)], bulk[within(bulk[:, 0], some)], cores(some)
         rows.append(f"{quantiles(lengths[within(commits, some)], 50, digits=0)},{quantiles(u[:, 0] - u[:, 2], 99, digits=0)},{quantiles(s[:, 0] - s[:, 1], 99)},{(b[:, 3] % 2).mean():.1f},{used['Ctwo Com']:.2f},{used['relief']:.1f}")
     print("in turn epoch,up99,sync99,growing,C2,relief:", *rows)
+if "disk" in show:
+    calls = np.concatenate([of(events[pid], 7) for pid in nodes])
+    calls = calls[calls[:, 0].argsort()]
+    second = lambda times: (times - begin) // 1000000000
+    slow_seconds = [at for at in range(options.seconds) if np.percentile((syncs[:, 0] - syncs[:, 1])[second(syncs[:, 0]) == at], 95) > 3e6]
+    print("seconds of a slow disk:", *slow_seconds)
+    # A stop is a time without any call's end, during all of which a call waited. The first call to end is the likely cause.
+    silent = np.diff(calls[:, 0], prepend=calls[0, 0])
+    stopped = (silent > 2e6) & (np.minimum.accumulate(calls[::-1, 1])[::-1] < calls[:, 0] - silent)
+    kinds = {0: "jw", 4: "js", 1: "lw", 9: "lgrow", 5: "ls", 2: "cw", 10: "cgrow", 6: "cs"}
+    for label, chosen in (("slow", np.isin(second(calls[:, 0]), slow_seconds)), ("quick", ~np.isin(second(calls[:, 0]), slow_seconds))):
+        length = max(1, len(set(second(calls[chosen, 0]).tolist())))
+        print(f"{label} {calls[chosen, 2].sum() / length / 1e6:.0f} MB/s, stops/s {(chosen & stopped).sum() / length:.0f} of {quantiles(silent[chosen & stopped], 10, 50, 90, 99)}; calls/s,ms,after a stop:",
+              *(f"{name} {(some := chosen & (calls[:, 3] == kind)).sum() / length:.0f},{quantiles(calls[some, 0] - calls[some, 1], 50, 90)},{(some & stopped).sum() // length}" for kind, name in kinds.items()))
+    for variant in variants:
+        some = [turn for turn in turns if turn[0] == variant]
+        picked = lambda times: within(times, some) & np.isin(second(times), slow_seconds)
+        u, s = updates[picked(updates[:, 2])], syncs[picked(syncs[:, 0])]
+        if len(u):
+            print(f"slow, {variant}: {len(u) // 1000}k up {quantiles(u[:, 0] - u[:, 2], 50, 90, 99, digits=0)} sy {quantiles(s[:, 0] - s[:, 1], 50, 90, 99)} ep {quantiles(lengths[picked(commits)], 50, 100, digits=0)}")
 for section in (name for name in show if name.startswith("profile:")):
     _, threads, most, *kind = section.split(":")
     leaves, whole_count = collections.Counter(), 0

@@ -18,3 +18,11 @@ edit("client/Packets", "private long step;", "@@ long uh = UPDATE_STEPS, rh = ST
 edit("storage/FrameWriter", "% STEPS_PER_SYNC", '% T.k("per", STEPS_PER_SYNC)')
 edit("core/EpochCoordinator", "beat.quicken(state.intervalNanos() - context.tuning().beatNanos(state.intervalNanos()));", 'beat.quicken(state.intervalNanos() - T.k("beat", 250) * 1000000);')
 edit("net/Gathering", "pays && batchesRun ? turnNanos", 'pays && batchesRun ? T.k("turn", turnNanos / 1000) * 1000')
+edit("storage/FrameWriter", "if (bytes > 0) file.write(buffer.flip(), bufferOffset);", """
+    boolean bulk = !Thread.currentThread().getName().startsWith("journal");
+    int step = bulk ? (int) T.k("st", 256) << 10 : bytes;
+    for (int at = 0; at < bytes; at += step) {
+        if (bulk) T.beforeBulk();
+        file.write(buffer.limit(Math.min(bytes, at + step)).position(at), bufferOffset + at);
+    }""")
+edit("storage/FileJournal", "files.write(records);", "T.syncing = new java.util.concurrent.CountDownLatch(1); @@ T.syncing.countDown();")

@@ -64,9 +64,7 @@ public final class Reads {
         standbyReads = new StandbyReads(context, this);
         coldReads = new ColdReads(context.workers());
         view = current();
-        replicas.onLevel(() -> {
-            if (standbyReads.takeAnyWaits()) wakeWaiters();
-        });
+        replicas.onLevel(this::wakeWaiters);
     }
 
     /** R16: whether this node holds a read lease. Ask before taking the {@link #view}, which is then no older than the lease. Any thread. */

@@ -13,7 +13,6 @@ final class StandbyReads {
 
     private final Context context;
     private final Reads reads;
-    private boolean anyWaits;
 
     StandbyReads(Context context, Reads reads) {
         this.context = context;
@@ -39,13 +38,6 @@ final class StandbyReads {
         return needed <= newest && (request.exact() ? needed : newest) <= standby.readableThrough();
     }
 
-    /** Whether a read has been found waiting for a standby since the last call. The caller must then try the waiting reads again. */
-    boolean takeAnyWaits() {
-        boolean any = anyWaits;
-        anyWaits = false;
-        return any;
-    }
-
     private void await(int partition, Request.Read request, Caller caller) {
         reads.await(
                 request,
@@ -53,9 +45,7 @@ final class StandbyReads {
                 request.waitMillis(),
                 () -> {
                     Replica standby = reads.view().standbys()[partition];
-                    boolean ready = standby == null || canAnswer(reads.view(), standby, request);
-                    anyWaits |= !ready;
-                    return ready;
+                    return standby == null || canAnswer(reads.view(), standby, request);
                 },
                 () -> reads.readAnyCopy(request, caller));
     }
