@@ -43,8 +43,8 @@ reads = reads[reads[:, 0] - reads[:, 1] < 5e9]
 syncs = np.concatenate([of(events[pid], 9) for pid in nodes])
 bulk = np.concatenate([of(events[pid], 8) for pid in nodes])
 if "variants" in show:
-    for variant in variants:
-        some = [turn for turn in turns if turn[0] == variant]
+    for variant in options.by.split() or variants:
+        some = [turn for turn in turns if variant == turn[0] or options.by and variant in turn[0].split(",")]
         e, u, r, s, used = within(commits, some), updates[within(updates[:, 2], some)], reads[within(reads[:, 1], some)], syncs[within(syncs[:, 0], some)], cores(some)
         seconds = sum(stop - start for _, start, stop, _ in some) / 1e9
         print(f"{variant} {counts[e].sum() / seconds / 1e6:.2f}M ep {quantiles(lengths[e], 50, 90, 100, digits=0)} late {(ages[e] > 975e6).sum()}/{e.sum()} up {quantiles(u[:, 0] - u[:, 2], 50, 90, 99)}",
@@ -117,12 +117,12 @@ if "disk" in show:
         length = max(1, len(set(second(calls[chosen, 0]).tolist())))
         print(f"{label} {calls[chosen, 2].sum() / length / 1e6:.0f} MB/s, stops/s {(chosen & stopped).sum() / length:.0f} of {quantiles(silent[chosen & stopped], 10, 50, 90, 99)}; calls/s,ms,after a stop:",
               *(f"{name} {(some := chosen & (calls[:, 3] == kind)).sum() / length:.0f},{quantiles(calls[some, 0] - calls[some, 1], 50, 90)},{(some & stopped).sum() // length}" for kind, name in kinds.items()))
-    for variant in variants:
-        some = [turn for turn in turns if turn[0] == variant]
+    for variant in options.by.split() or variants:
+        some = [turn for turn in turns if variant == turn[0] or options.by and variant in turn[0].split(",")]
         picked = lambda times: within(times, some) & np.isin(second(times), slow_seconds)
         u, s = updates[picked(updates[:, 2])], syncs[picked(syncs[:, 0])]
         if len(u):
-            print(f"slow, {variant}: {len(u) // 1000}k up {quantiles(u[:, 0] - u[:, 2], 50, 90, 99, digits=0)} sy {quantiles(s[:, 0] - s[:, 1], 50, 90, 99)} ep {quantiles(lengths[picked(commits)], 50, 100, digits=0)}")
+            print(f"slow, {variant}: {len(u) // 1000}k, {(u[:, 0] - u[:, 2] > 20e6).mean():.1%} late, up {quantiles(u[:, 0] - u[:, 2], 50, 90, 99, digits=0)} sy {quantiles(s[:, 0] - s[:, 1], 50, 90, 99)} ep {quantiles(lengths[picked(commits)], 50, 100, digits=0)}")
 for section in (name for name in show if name.startswith("profile:")):
     _, threads, most, *kind = section.split(":")
     leaves, whole_count = collections.Counter(), 0

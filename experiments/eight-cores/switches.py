@@ -26,3 +26,4 @@ edit("storage/FrameWriter", "if (bytes > 0) file.write(buffer.flip(), bufferOffs
         file.write(buffer.limit(Math.min(bytes, at + step)).position(at), bufferOffset + at);
     }""")
 edit("storage/FileJournal", "files.write(records);", "T.syncing = new java.util.concurrent.CountDownLatch(1); @@ T.syncing.countDown();")
+edit("core/Checkpointer", "return job.replica.inEpoch && pace.patient();", 'return T.k("ck", 0) == 1 || (job.replica.inEpoch && pace.patient());')
