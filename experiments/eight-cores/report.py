@@ -41,7 +41,8 @@ counts = np.array([sizes[epoch] for epoch in whole])
 updates, reads = of(client, 1), of(client, 2)
 reads = reads[reads[:, 0] - reads[:, 1] < 5e9]
 syncs = np.concatenate([of(events[pid], 9) for pid in nodes])
-bulk = np.concatenate([of(events[pid], 8) for pid in nodes])
+calls = np.concatenate([of(events[pid], 7) for pid in nodes])
+bulk = calls[np.isin(calls[:, 3], (1, 2, 9, 10))]
 if "variants" in show:
     for variant in options.by.split() or variants:
         some = [turn for turn in turns if variant == turn[0] or options.by and variant in turn[0].split(",")]
@@ -62,7 +63,7 @@ if "epochs" in show:
         for at, start, cpu, name in of(events[pid], 21):
             work[names[pid].get(name, "?")] += (cpu, at - start) if begin < at < end else (0, 0)
     print("workers cpu,wall:", *(f"{name} {cpu / (end - begin):.2f},{wall / (end - begin):.2f}" for name, (cpu, wall) in work.items()))
-    print("MB/s,busy:", *(f"{name} {bulk[bulk[:, 3] // 2 == kind, 2].sum() * 1e3 / (end - begin + 3e9):.0f},{(bulk[:, 0] - bulk[:, 1])[bulk[:, 3] // 2 == kind].sum() / (end - begin + 3e9):.2f}" for kind, name in enumerate(("lineage", "ckpt"))))
+    print("MB/s,busy:", *(f"{name} {bulk[bulk[:, 3] % 8 == kind + 1, 2].sum() * 1e3 / (end - begin + 3e9):.0f},{(bulk[:, 0] - bulk[:, 1])[bulk[:, 3] % 8 == kind + 1].sum() / (end - begin + 3e9):.2f}" for kind, name in enumerate(("lineage", "ckpt"))))
 stops = {pid: np.array([(int(at), int(at) - int(took)) for at, took in re.findall(r"\[(\d+)ns\].*Total: (\d+) ns", open(f"{trace}/{pid}.safe").read())] + [(0, 0)]) for pid in nodes}
 if "updates" in show:
     served = {}
@@ -101,10 +102,9 @@ if "time" in show:
     for at in range(0, len(turns), 3):
         some = turns[at:at + 3]
         u, s, b, used = updates[within(updates[:, 2], some)], syncs[within(syncs[:, 0], some)], bulk[within(bulk[:, 0], some)], cores(some)
-        rows.append(f"{quantiles(lengths[within(commits, some)], 50, digits=0)},{quantiles(u[:, 0] - u[:, 2], 99, digits=0)},{quantiles(s[:, 0] - s[:, 1], 99)},{(b[:, 3] % 2).mean():.1f},{used['Ctwo Com']:.2f},{used['relief']:.1f}")
+        rows.append(f"{quantiles(lengths[within(commits, some)], 50, digits=0)},{quantiles(u[:, 0] - u[:, 2], 99, digits=0)},{quantiles(s[:, 0] - s[:, 1], 99)},{(b[:, 3] > 8).mean():.1f},{used['Ctwo Com']:.2f},{used['relief']:.1f}")
     print("in turn epoch,up99,sync99,growing,C2,relief:", *rows)
 if "disk" in show:
-    calls = np.concatenate([of(events[pid], 7) for pid in nodes])
     calls = calls[calls[:, 0].argsort()]
     second = lambda times: (times - begin) // 1000000000
     slow_seconds = [at for at in range(options.seconds) if np.percentile((syncs[:, 0] - syncs[:, 1])[second(syncs[:, 0]) == at], 95) > 3e6]
