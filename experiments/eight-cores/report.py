@@ -98,12 +98,12 @@ if "tasks" in show:
             over[names[pid].get(name, "?")] += at - start > 3e6
     print("protocol ms/s,over 3 ms:", *(f"{name[:14]} {took * 1e3 / (end - begin + 3e9):.0f},{over[name]}" for name, took in spent.most_common(13)))
 if "time" in show:
-    rows = []
+    rows, pace = [], np.concatenate([of(events[pid], 22) for pid in nodes])
     for at in range(0, len(turns), 3):
         some = turns[at:at + 3]
         u, s, b, used = updates[within(updates[:, 2], some)], syncs[within(syncs[:, 0], some)], bulk[within(bulk[:, 0], some)], cores(some)
-        rows.append(f"{quantiles(lengths[within(commits, some)], 50, digits=0)},{quantiles(u[:, 0] - u[:, 2], 99, digits=0)},{quantiles(s[:, 0] - s[:, 1], 99)},{(b[:, 3] > 8).mean():.1f},{used['Ctwo Com']:.2f},{used['relief']:.1f}")
-    print("in turn epoch,up99,sync99,growing,C2,relief:", *rows)
+        rows.append(f"{quantiles(lengths[within(commits, some)], 50, digits=0)},{quantiles(u[:, 0] - u[:, 2], 99, digits=0)},{quantiles(s[:, 0] - s[:, 1], 99)},{(b[:, 3] > 8).mean():.1f},{used['Ctwo Com']:.2f},{b[b[:, 3] % 8 == 2, 2].sum() * 1e3 / sum(t[2] - t[1] for t in some):.0f},{pace[within(pace[:, 0], some), 2].mean() / 100:.1f}")
+    print("in turn epoch,up99,sync99,growing,C2,ckpt MB/s,pressure:", *rows)
 if "disk" in show:
     calls = calls[calls[:, 0].argsort()]
     second = lambda times: (times - begin) // 1000000000

@@ -1,16 +1,7 @@
 """The switches that `instrument` adds. README.md lists them."""
-edit("node/WorkerPool", "return count;", 'return (int) T.k("w", count);')
-edit("node/WorkerPool", "busy.set(false);", """@@
-    if (priority == WorkerPriority.IDLE) {
-        while (isSpare(self) && !stopped) java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);
-        if (slice != T.k("sl", 2000)) Scheduler.schedule(0, Scheduler.Policy.IDLE, 0, Duration.ofNanos(1000 * (slice = T.k("sl", 2000))));
-    }""")
-edit("node/WorkerPool", "AtomicBoolean busy = new AtomicBoolean();", "@@ long slice = 2000; Thread self = Thread.currentThread();")
-edit("node/WorkerPool", "() -> permits.availablePermits() > 0 ||", "() -> (permits.availablePermits() > 0 && !isSpare(self)) ||")
-edit("node/WorkerPool", "private void wakeAll() {", 'private boolean isSpare(Thread worker) { return threads.indexOf(worker) >= T.k("w", count); } @@')
-edit("node/WorkerMover", "LockSupport.parkNanos(PERIOD_NANOS);", 'LockSupport.parkNanos(T.k("mv", PERIOD_NANOS / 1000000) * 1000000);')
+edit("node/ThreadPlacement", "tiesWorkers = tiesWorkers(", 'tiesWorkers = T.k("tie", 1) == 1 && tiesWorkers(')
 edit("node/IdleWorker", "if (onRequestCore.getAsBoolean())", 'if (T.k("oc", 1) == 1 && onRequestCore.getAsBoolean())')
-edit("node/ThreadPlacement", "else if (!roomy) cores = allowed;", '@@ else if (placed.isWorker && T.k("pin", 0) > 0 && thread.name().startsWith("worker")) cores = T.k("pin", 0) == 3 ? allowed : thread.name().equals("worker-1") ? own : T.k("pin", 0) == 1 ? unclaimed : open;')
+edit("core/CheckpointPace", "watchedNanos = now;", '@@ if (T.k("give", 1) == 0) start = 1; T.at(22, (long) (start * 100), (long) (pressure * 100), 0);')
 edit("core/UpdateInbox", "hasCompany ? lingerNanos /", 'hasCompany ? T.k("g", 6) * 1000000 /')
 edit("client/Packets", "(isUpdate ? UPDATE_STEPS : STEPS)", "(isUpdate ? uh : rh)")
 edit("client/Packets", "heldFromStep = planned;", '@@ uh = T.k("uh", UPDATE_STEPS); rh = T.k("rh", STEPS);')

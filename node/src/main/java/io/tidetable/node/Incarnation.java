@@ -141,6 +141,7 @@ final class Incarnation implements AutoCloseable {
                 threads.workerPriority(),
                 around.freeTime::yieldingPays,
                 around.freeTime::onRequestCore);
+        workers.moveSeldomWhile(around.freeTime::workersAreTied);
         Storage storage;
         try {
             storage = Storage.open(

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** What all roles of one incarnation share. */
 public record Context(
-        NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits, Uplink uplink) {
+        NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits, SyncTimes syncTimes, Uplink uplink) {
     public Context(NodeConfig config, Ports ports, ClusterState state) {
         this(
                 config,
@@ -28,6 +28,7 @@ public record Context(
                 state,
                 new InputPressure(ports),
                 new Waits(config.tuning(), ports.host().nanos()),
+                new SyncTimes(ports.host().nanos()),
                 new Uplink(config.self(), ports, state));
     }
 

@@ -18,6 +18,20 @@ final class CheckpointPace {
     /** The replay debt, as a multiple of its limit, that gets the full pace. */
     private static final double FULL_PACE_PRESSURE = 3;
 
+    /**
+     * The pace starts to rise at the limit of the debt. While epochs are long it starts later, and later still while the disk is
+     * slow. So a few such seconds add to the debt, and not to the delay of reads and updates. See journal/checkpoints-that-give-way.md.
+     */
+    private static final double PRESSURE_FOR_LONG_EPOCHS = 1.6;
+
+    private static final double PRESSURE_FOR_A_SLOW_DISK = 2.3;
+
+    /** Afterwards the added debt is paid gradually, or that would cause the same delays. */
+    private static final double START_FALL_PER_SECOND = 0.08;
+
+    /** Epochs are long if reads have been so many intervals old. At two they are stale. */
+    private static final double LONG_INTERVALS = 1.3;
+
     private static final double MIN_PACE = 1.0 / 32;
     private static final double MIN_REPAIR_PACE = 1.0 / 8;
 
@@ -37,11 +51,17 @@ final class CheckpointPace {
     private final Tuning tuning;
     private final Lease lease;
     private final Replicas replicas;
+    private double pressure;
+    /** The pressure at which the pace starts to rise. */
+    private double start = 1;
+
+    private double leastForDebt = MIN_PACE;
     private double forDebt = MIN_PACE;
     private double forRepair;
     private boolean behind;
     private long seenNanos;
     private long calmNanos;
+    private long watchedNanos;
 
     CheckpointPace(Context context, Lease lease, Replicas replicas) {
         this.context = context;
@@ -50,6 +70,7 @@ final class CheckpointPace {
         state = context.state();
         tuning = context.tuning();
         calmNanos = context.now();
+        watchedNanos = calmNanos;
         seenNanos = Lease.never(calmNanos);
     }
 
@@ -66,14 +87,27 @@ final class CheckpointPace {
                 || debt.growthBytes() >= FULL_PACE_PRESSURE * debt.mostGrowthBytes(tuning);
         long now = context.now();
         if (calm()) calmNanos = now;
-        if (now - seenNanos < state.intervalNanos() || givesWay()) return;
-        seenNanos = now;
+        start = Math.max(wantedStart(now), start - START_FALL_PER_SECOND * (now - watchedNanos) / 1e9);
+        watchedNanos = now;
+        if (givesWay()) return;
+        if (now - seenNanos >= state.intervalNanos()) survey(debt, writingAgeNanos);
+        double haste = Math.clamp((pressure - start) / (FULL_PACE_PRESSURE - start), 0, 1);
+        forDebt = Math.max(leastForDebt, haste * haste);
+    }
+
+    private double wantedStart(long now) {
+        if (context.syncTimes().areSlow(now)) return PRESSURE_FOR_A_SLOW_DISK;
+        boolean isLong = now - lease.closedTimestampNanos() > LONG_INTERVALS * state.intervalNanos();
+        return isLong ? PRESSURE_FOR_LONG_EPOCHS : 1;
+    }
+
+    private void survey(ReplayDebt.Total debt, long writingAgeNanos) {
+        seenNanos = context.now();
         List<Replica> serving = replicas.serving();
-        double pressure =
+        pressure =
                 Math.max(debt.pressure(tuning), new ReplayDebt.Total(0, 0, writingAgeNanos, 0, 0).pressure(tuning));
-        double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
         boolean needsReplacedJob = serving.stream().anyMatch(replica -> state.needsReplacedJob(replica.partition()));
-        forDebt = Math.max(needsReplacedJob ? MIN_REPAIR_PACE : MIN_PACE, haste * haste);
+        leastForDebt = needsReplacedJob ? MIN_REPAIR_PACE : MIN_PACE;
 
         long unrepaired = serving.stream()
                 .filter(replica -> state.needsRepair(replica.partition()))

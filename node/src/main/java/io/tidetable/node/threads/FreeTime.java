@@ -45,6 +45,7 @@ public final class FreeTime implements AutoCloseable {
     private long usedNanos = SYSTEM.getProcessCpuTime();
     private CoreTimes times = CoreTimes.NONE;
     private volatile List<Integer> keptForRequests = List.of();
+    private volatile boolean workersAreTied;
 
     /**
      * @param sharing how many nodes share the machine
@@ -67,6 +68,11 @@ public final class FreeTime implements AutoCloseable {
     public boolean onRequestCore() {
         List<Integer> kept = keptForRequests;
         return !kept.isEmpty() && kept.contains(Scheduler.currentCore());
+    }
+
+    /** Whether each core that is kept for requests has a worker of its own. */
+    public boolean workersAreTied() {
+        return workersAreTied;
     }
 
     @Override
@@ -106,5 +112,6 @@ public final class FreeTime implements AutoCloseable {
         compiler.review(use.workers());
         placement.place(crowded || contested ? ThreadPlacement.Use.NONE : use);
         keptForRequests = placement.requestCores();
+        workersAreTied = placement.tiesWorkers();
     }
 }

@@ -211,6 +211,11 @@ public final class WorkerPool implements Workers {
         };
     }
 
+    /** See {@link FreeTime#workersAreTied}. */
+    public void moveSeldomWhile(BooleanSupplier workersAreTied) {
+        mover.slowDownWhile(workersAreTied);
+    }
+
     /** The buffers that tasks borrow. */
     public ThreadBuffers buffers() {
         return buffers;

@@ -10,6 +10,7 @@ import java.util.List;
 public record Rename(int dropped, int successor) {
     /** The pairs whose values go to the successor. */
     public static List<Rename> renamed(SourceNames names, List<Catalog.Field> fields) {
+        if (names.former().isEmpty()) return List.of();
         return among(
                 fields,
                 names.former().stream()

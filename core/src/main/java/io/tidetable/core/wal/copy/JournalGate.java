@@ -69,7 +69,17 @@ final class JournalGate {
 
     private void open() {
         openings++;
-        if (!waiting.isEmpty()) journal.append(waiting);
+        if (waiting.isEmpty()) return;
+        waiting.set(0, timed(waiting.getFirst()));
+        journal.append(waiting);
         waiting.clear();
+    }
+
+    private Journal.Write timed(Journal.Write write) {
+        long askedNanos = context.now();
+        return new Journal.Write(write.record(), () -> {
+            context.syncTimes().synced(askedNanos, context.now());
+            write.synced().run();
+        });
     }
 }
