@@ -27,10 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Publishes committed epochs, and answers point reads from them on the caller's thread (R9, R10). */
 public final class Reads {
     private static final byte[] NO_ROW = {};
-    private static final int MAX_WAITING = 50_000;
-    private static final int MAX_WAIT_MILLIS = 60_000;
-
-    private record Waiter(Request request, Caller caller, BooleanSupplier ready, Runnable then, long deadlineNanos) {}
 
     private record Freshness(long epoch, long untilNanos) {}
 
@@ -38,7 +34,7 @@ public final class Reads {
     private final ClusterState state;
     private final Lease lease;
     private final Replicas replicas;
-    private List<Waiter> waiters = new ArrayList<>();
+    private final Waiters waiters;
     private List<Replica> serving = List.of();
     private View.@Nullable Served[] served;
     private View.@Nullable Served[] servedAtCommit = {};
@@ -61,10 +57,11 @@ public final class Reads {
         this.replicas = replicas;
         served = new View.Served[state.partitions()];
         standbys = new Replica[state.partitions()];
-        standbyReads = new StandbyReads(context, this);
+        waiters = new Waiters(context);
+        standbyReads = new StandbyReads(context, this, waiters);
         coldReads = new ColdReads(context.workers());
         view = current();
-        replicas.onLevel(this::wakeWaiters);
+        replicas.onLevel(waiters::tryThoseOf);
     }
 
     /** R16: whether this node holds a read lease. Ask before taking the {@link #view}, which is then no older than the lease. Any thread. */
@@ -125,21 +122,7 @@ public final class Reads {
         if (next.newest().epoch() != view.newest().epoch())
             previous = new Freshness(view.newest().epoch(), view.freshUntilNanos());
         view = next;
-        wakeWaiters();
-    }
-
-    private void wakeWaiters() {
-        if (waiters.isEmpty()) return;
-        List<Waiter> waiting = waiters;
-        waiters = new ArrayList<>();
-        long now = context.now();
-        for (Waiter waiter : waiting) {
-            if (waiter.ready.getAsBoolean()) waiter.then.run();
-            else if (now < waiter.deadlineNanos) waiters.add(waiter);
-            else
-                waiter.caller.reply(new Reply.Refused(
-                        waiter.request.id(), Refusal.UNAVAILABLE, "this node is still at epoch " + state.wholeEpoch()));
-        }
+        waiters.tryAll();
     }
 
     private View current() {
@@ -305,17 +288,6 @@ public final class Reads {
 
     /** Runs the task once the condition holds, which is tried whenever a view is published. After that wait it refuses. */
     public void await(Request request, Caller caller, int waitMillis, BooleanSupplier ready, Runnable then) {
-        if (ready.getAsBoolean()) {
-            then.run();
-        } else if (waiters.size() >= MAX_WAITING) {
-            caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many reads are waiting for an epoch"));
-        } else {
-            waiters.add(new Waiter(
-                    request,
-                    caller,
-                    ready,
-                    then,
-                    context.now() + TimeUnit.MILLISECONDS.toNanos(Math.clamp(waitMillis, 0, MAX_WAIT_MILLIS))));
-        }
+        waiters.await(Waiters.NO_STANDBY, request, caller, waitMillis, ready, then);
     }
 }

@@ -13,8 +13,10 @@ final class StandbyReads {
 
     private final Context context;
     private final Reads reads;
+    private final Waiters waiters;
 
-    StandbyReads(Context context, Reads reads) {
+    StandbyReads(Context context, Reads reads, Waiters waiters) {
+        this.waiters = waiters;
         this.context = context;
         this.reads = reads;
     }
@@ -39,7 +41,8 @@ final class StandbyReads {
     }
 
     private void await(int partition, Request.Read request, Caller caller) {
-        reads.await(
+        waiters.await(
+                partition,
                 request,
                 caller,
                 request.waitMillis(),

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,7 @@ public final class Replicas {
     private List<Replica> serving = List.of();
     private List<Replica> standbys = List.of();
     private volatile StandbyCount standbyCount = StandbyCount.NONE;
-    private Runnable levelled = () -> {};
+    private IntConsumer levelled = _ -> {};
     private long changeDueNanos = Long.MAX_VALUE;
     private boolean takesEarlyKeys = true;
 
@@ -85,8 +86,8 @@ public final class Replicas {
         replicator.onLineage(this::arrived);
     }
 
-    /** @param levelled runs when standbys may have become readable at a later epoch */
-    public void onLevel(Runnable levelled) {
+    /** @param levelled gets each partition whose standby may have become readable at a later epoch */
+    public void onLevel(IntConsumer levelled) {
         this.levelled = levelled;
     }
 
@@ -157,7 +158,7 @@ public final class Replicas {
         boolean due = false;
         for (Replica replica : finished) due |= !lifecycle.step(replica);
         standbyApplier.start();
-        levelled.run();
+        for (Replica replica : finished) levelled.accept(replica.partition());
         if (due || lifecycle.rolesChanged) changeSoon();
     }
 
