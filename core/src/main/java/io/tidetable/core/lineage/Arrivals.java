@@ -39,7 +39,8 @@ public final class Arrivals {
     /** Forgets the oldest epochs, up to the first that is wanted, and returns their bytes. */
     public long dropWhile(LongPredicate unwanted) {
         long bytes = 0;
-        while (!parts.isEmpty() && unwanted.test(parts.getFirst().id().to())) bytes += parts.removeFirst().bytes();
+        while (!parts.isEmpty() && unwanted.test(parts.getFirst().id().to()))
+            bytes += parts.removeFirst().bytes();
         return bytes;
     }
 
@@ -47,7 +48,9 @@ public final class Arrivals {
     public List<Part> after(long head) {
         for (int at = 0; at < parts.size(); at++) {
             ChunkId id = parts.get(at).id();
-            if (id.from() != head || id.part() != at || id.to() != parts.getFirst().id().to()) break;
+            if (id.from() != head
+                    || id.part() != at
+                    || id.to() != parts.getFirst().id().to()) break;
             if (id.last()) return List.copyOf(parts.subList(0, at + 1));
         }
         return List.of();

@@ -20,7 +20,13 @@ import java.util.stream.Stream;
 
 /** What all roles of one incarnation share. */
 public record Context(
-        NodeConfig config, Ports ports, ClusterState state, InputPressure inputPressure, Waits waits, SyncTimes syncTimes, Uplink uplink) {
+        NodeConfig config,
+        Ports ports,
+        ClusterState state,
+        InputPressure inputPressure,
+        Waits waits,
+        SyncTimes syncTimes,
+        Uplink uplink) {
     public Context(NodeConfig config, Ports ports, ClusterState state) {
         this(
                 config,

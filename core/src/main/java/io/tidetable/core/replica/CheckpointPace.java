@@ -104,8 +104,7 @@ final class CheckpointPace {
     private void survey(ReplayDebt.Total debt, long writingAgeNanos) {
         seenNanos = context.now();
         List<Replica> serving = replicas.serving();
-        pressure =
-                Math.max(debt.pressure(tuning), new ReplayDebt.Total(0, 0, writingAgeNanos, 0, 0).pressure(tuning));
+        pressure = Math.max(debt.pressure(tuning), new ReplayDebt.Total(0, 0, writingAgeNanos, 0, 0).pressure(tuning));
         boolean needsReplacedJob = serving.stream().anyMatch(replica -> state.needsReplacedJob(replica.partition()));
         leastForDebt = needsReplacedJob ? MIN_REPAIR_PACE : MIN_PACE;
 

@@ -174,14 +174,17 @@ final class ThreadPlacement {
         List<Integer> unclaimed =
                 open.stream().filter(core -> !own.contains(core)).toList();
         boolean roomy = unclaimed.size() >= MIN_UNCLAIMED * allowed.size();
-        long workers = threads.values().stream().filter(placed -> placed.workerNumber > 0).count();
+        long workers = threads.values().stream()
+                .filter(placed -> placed.workerNumber > 0)
+                .count();
         tiesWorkers = tiesWorkers(use, plan, workers, (double) unclaimed.size() / allowed.size());
         threads.forEach((thread, placed) -> {
             List<Integer> cores;
             if (own.isEmpty() || placed.startsProcesses) cores = allowed;
             else if (plan.loopsOnly ? placed.isClientLoop : placed.servesRequests) cores = own;
             else if (!roomy) cores = allowed;
-            else if (tiesWorkers && placed.workerNumber > 0) cores = placed.workerNumber <= own.size() ? own : unclaimed;
+            else if (tiesWorkers && placed.workerNumber > 0)
+                cores = placed.workerNumber <= own.size() ? own : unclaimed;
             else cores = placed.isWorker ? open : unclaimed;
             if (!cores.equals(placed.cores)) Scheduler.confine(thread.id(), cores);
             placed.cores = cores;

@@ -66,8 +66,10 @@ class ThreadPlacementTest {
         assertThat(ThreadPlacement.tiesWorkers(usual, one, 4, 3.0 / 4)).isFalse();
         assertThat(ThreadPlacement.tiesWorkers(usual, one, 2, 1.0 / 6)).isFalse();
         assertThat(ThreadPlacement.tiesWorkers(usual, one, 1, 3.0 / 8)).isFalse();
-        assertThat(ThreadPlacement.tiesWorkers(usual, new Plan(1, true), 2, 3.0 / 8)).isFalse();
-        assertThat(ThreadPlacement.tiesWorkers(new Use(0.85, 0.5, 0.7), one, 2, 3.0 / 8)).isFalse();
+        assertThat(ThreadPlacement.tiesWorkers(usual, new Plan(1, true), 2, 3.0 / 8))
+                .isFalse();
+        assertThat(ThreadPlacement.tiesWorkers(new Use(0.85, 0.5, 0.7), one, 2, 3.0 / 8))
+                .isFalse();
         assertThat(ThreadPlacement.tiesWorkers(Use.NONE, Plan.NONE, 2, 3.0 / 8)).isFalse();
     }
 
