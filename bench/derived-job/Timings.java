@@ -86,7 +86,7 @@ void each(String name, Call java, IntFunction<String> http, IntFunction<String> 
     try (var socket = open(httpPort)) {
         var in = new BufferedInputStream(socket.getInputStream());
         time(name + ", HTTP", 2000, i -> {
-            socket.getOutputStream().write(("GET /v1/tables/accounts/" + http.apply(i) + " HTTP/1.1\r\nHost: bench\r\nTidetable-Session: " + token + "\r\n\r\n").getBytes(UTF_8));
+            socket.getOutputStream().write(("GET /v1/tables/accounts/" + http.apply(i) + " HTTP/1.1\r\nHost: localhost\r\nTidetable-Session: " + token + "\r\n\r\n").getBytes(UTF_8));
             require(line(in).contains(" 200 "));
             int length = 0;
             for (String header; !(header = line(in)).isEmpty(); )

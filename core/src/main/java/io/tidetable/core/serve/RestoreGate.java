@@ -2,6 +2,7 @@ package io.tidetable.core.serve;
 
 import io.tidetable.core.read.View;
 import io.tidetable.core.spi.Caller;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -9,7 +10,6 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.kind.StreamKind;
-import io.tidetable.wire.kind.TableKind;
 
 /** Keeps writes out while a restore loads the tables, and keeps clients off the tables that a restore has replaced. */
 final class RestoreGate {
@@ -44,13 +44,9 @@ final class RestoreGate {
 
     /** An event would meet rows that are yet to come, so only the restore's own streams pass, and the feeds' positions. */
     static void passBatch(Request.Produce batch, View view) {
-        SourceKind source = view.catalog().sources().get(batch.source()).kind();
-        if (!view.beingRestored()
-                && batch.count() > 0
-                && source instanceof SourceKind.Import(String table)
-                && (TableKind.of(table) instanceof TableKind.Index || TableKind.of(table) instanceof TableKind.Fill))
-            throw new Closed(
-                    Refusal.INVALID, "only a restore loads '" + table + "', which follows its table by itself");
+        Catalog.Source source = view.catalog().sources().get(batch.source());
+        if (!view.beingRestored() && batch.count() > 0 && source.kind().writesDerived())
+            throw new Closed(Refusal.INVALID, "only a restore may write to '" + source.name() + "'");
         if (!view.beingRestored() || StreamKind.of(batch.stream()) == StreamKind.RESTORE) return;
         if (batch.count() > 0 || !batch.stream().equals(Feed.STREAM)) throw unfinished();
     }

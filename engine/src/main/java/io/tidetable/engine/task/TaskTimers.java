@@ -16,7 +16,7 @@ public final class TaskTimers {
     public final EpochTimers epoch;
 
     private final IntFunction<UnfiredTimers> unfired;
-    private final List<TimerQueue> queues;
+    private final TimerQueue[] queues;
     private final long[] earliestBefore;
     private final long timeMillis;
     private long steps;
@@ -26,10 +26,13 @@ public final class TaskTimers {
         this.unfired = unfired;
         this.epoch = epoch;
         timeMillis = task.timeMillis;
-        queues = timing.timers().stream()
-                .map(timer -> task.partition.timerQueue(timer.table(), timer.field()))
-                .toList();
-        earliestBefore = queues.stream().mapToLong(TimerQueue::earliest).toArray();
+        queues = new TimerQueue[timing.timers().size()];
+        earliestBefore = new long[queues.length];
+        for (int number = 0; number < queues.length; number++) {
+            Timing.Timer timer = timing.timers().get(number);
+            queues[number] = task.partition.timerQueue(timer.table(), timer.field());
+            earliestBefore[number] = queues[number].earliest();
+        }
     }
 
     public void startRound(int round) {
@@ -99,6 +102,6 @@ public final class TaskTimers {
     }
 
     private TimerQueue queue(Timing.Timer timer) {
-        return queues.get(timer.number());
+        return queues[timer.number()];
     }
 }

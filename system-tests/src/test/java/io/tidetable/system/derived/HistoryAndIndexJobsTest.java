@@ -149,7 +149,7 @@ class HistoryAndIndexJobsTest {
     }
 
     @Test
-    void noClientButAnAdminCanAlterAHistoryAndNoImportPassesItBy() throws IOException {
+    void noClientCanAlterAHistoryAndNoImportPassesItBy() throws IOException {
         String log = "members:history:log";
         Path rows = Files.writeString(
                 folder.resolve("rows.jsonl"), "{\"key\": \"cy\", \"row\": {\"email\": \"cy@example.com\"}}");
@@ -170,6 +170,11 @@ class HistoryAndIndexJobsTest {
                         .hasMessageContaining("admin right");
             }
 
+            assertThat(members.run("dead-letters", "resend", "--stage", "move", "--out-of-order")
+                            .json()
+                            .get("resent")
+                            .asInt())
+                    .isZero();
             Path entries = Files.writeString(folder.resolve("entries.jsonl"), "{\"key\": \"x\", \"row\": {}}");
             assertThat(members.run("import", "members:index:email", entries).error())
                     .contains("only a restore");
