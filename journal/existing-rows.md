@@ -32,3 +32,27 @@ A write cannot be refused for its index's sake. So a crowded value keeps only a 
 ## Ranking within groups
 
 A derived top list for each group cannot refill itself when its rows fall. So the hints of ranked queries got a bound for each of 256 values. They are smaller than a whole table's, since at 1 KB each they would have taken 160 MB of a node's heap.
+
+## Measurements
+
+`bench/derived 1000000 --partitions 1024`, one run, with the five idle nodes and the client on three cores. Medians, in ms:
+
+| | Java | HTTP | Redis | before |
+| --- | --- | --- | --- | --- |
+| a row by its key | 0.4 | 0.6 | 0.3 | |
+| one row by the index | 0.7 | 1.1 | 1.7 | 119, by a scan |
+| 1,000 rows by the index | 4.4 | 4.8 | 7.6 | |
+| top 100 of the largest of 200 countries | 5.8 | 5.4 | 5.3 | 54 |
+| top 100 of the smallest | 4.5 | 5.2 | 5.9 | 107 |
+| a history of 1 change, and of 1,000 | 0.1, 1.1 | 0.3, 7.8 | 0.3, 4.3 | |
+| a past time among 1 change, and among 1,000 | 0.1, 0.3 | 0.2, 0.8 | 0.2, 0.5 | |
+
+One row by the index had a p99 of 6.8, 7.3 and 9.7 ms. Filling the index took 4.9 s, and 6.2 s in another run. Every command took 1.3 to 2.1 s, as `get` does.
+The widest gap is a long history over HTTP, which is seven times as slow as in Java. It has not been profiled.
+
+## What to do next
+
+- Time all of it beside a load, and on more rows.
+- The simulator's job has no history, index or walk. Only the test kit and the system tests cover them, so no test has a walk whose epoch overflows.
+- An import has no account in a history. Its batch would have to carry one in lineage.
+- A backup could skip an unfinished index, and have the restore build it, instead of waiting.

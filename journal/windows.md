@@ -70,3 +70,17 @@ A cell that a newer step dominates is dropped, which hash4j's sketches cannot te
 - The firing could fail when 16 quantiles outgrew their field, which would have frozen the key. All limits are now checked when a job is declared or a record arrives.
 - A new kind of duty in the catalog would have reached clients of the last release, which do not know it. Windows' duties are now worked out at the deploy.
 - The test kit called a viral key's job not deterministic, because the form of its panes depends on how records were grouped. It now compares the fields, and not the panes.
+
+## What stands in the way of a third
+
+`WindowBenchmark windows.jar 500 9600 1200`, beside other work, took 3.1 µs an event at a full hour, against Tidewater's 0.54. So the engine alone is at 0.18, and would have to halve its time. No one part is half of it:
+
+| part | share of the samples |
+| --- | --- |
+| packing, when a pane enters or leaves | 27%, half of it for the distinct count |
+| adding cells to the log and the summaries | 25%. Most of it is cache misses, and saving the overwritten sections of a wide row. |
+| timers, and reading the values off the summaries | 17% |
+| mapping and combining at the senders | 13% |
+
+Taking a leaving pane out of the summaries, in place of packing, should save about half of the first. For a distinct count, each cell would keep the rank that its register falls back to, and the log would be applied again.
+The rest is paid for each key and epoch, so it falls only if a key's fields are written less often than in every epoch.

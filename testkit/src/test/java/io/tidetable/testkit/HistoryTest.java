@@ -193,6 +193,22 @@ class HistoryTest {
     }
 
     @Test
+    void aDeletedHistoryRefusesEarlierTimesAndKeepsNoValueOfItsEpoch() {
+        try (var job = new JobTester(BANS)) {
+            long old = job.update(ann().set("note", "old")).runEpoch().timeMillis();
+            job.update(ann().set("note", "new"))
+                    .update(Update.of("viewers:history:log", "ann").delete());
+            long deleted = job.runEpoch().timeMillis();
+            job.update(ann().set("banned", true)).runEpoch();
+
+            assertThat(story(job)).containsExactly("UPDATE test false>true");
+            assertThat(job.rowAsOf("viewers", "ann", deleted).map(HistoryTest::kept))
+                    .hasValue("falsenew");
+            assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", old)).hasMessageContaining("is not kept");
+        }
+    }
+
+    @Test
     void aLongerTimeDoesNotClaimChangesThatTheShorterOneLetsGo() {
         try (var job = new JobTester(BANS, Map.of("hours", "1"))) {
             long before = job.runEpoch().timeMillis();

@@ -24,6 +24,9 @@ public final class HistoryFold implements KeyedFlow.Fold {
     /** A row's newest changes are kept as far as they fit in this, and it holds up to a quarter more. */
     private static final int KEPT_BYTES = 512 << 10;
 
+    /** The position of {@link PastChange#DROPPED_THROUGH} in a row. */
+    static final int DROPPED_THROUGH = 0;
+
     private static final int SPARE_DIVISOR = 4;
 
     private final long keepMillis;
@@ -45,6 +48,8 @@ public final class HistoryFold implements KeyedFlow.Fold {
 
     @Override
     public void apply(Tuple record, Row row, Context context) {
+        // This epoch has deleted the history, perhaps to be rid of a value that this change has.
+        if (row.length(changes) == 0 && row.get(droppedThrough) >= context.timeMillis()) return;
         var editor = (RowEditor) row;
         editor.append(changes, record.get(change));
         row.add(count, 1);

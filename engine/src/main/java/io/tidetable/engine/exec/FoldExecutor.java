@@ -7,6 +7,7 @@ import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.buffer.EventTimeBufferQueue;
 import io.tidetable.engine.deadletter.DeadLetters;
 import io.tidetable.engine.deadletter.FailedUpdates;
+import io.tidetable.engine.derived.DeletedHistories;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.guard.DeepStack;
@@ -72,6 +73,7 @@ final class FoldExecutor {
     private final Appender appender;
     private final ChangeFeeds changes;
     private final AbandonedRows abandoned;
+    private final DeletedHistories deletedHistories;
     private final Expiries expiries = new Expiries();
     private final RecordBatch batch;
     private final ProbeBatch probes;
@@ -108,6 +110,8 @@ final class FoldExecutor {
         changes = new ChangeFeeds(new ChangeFeeds.Worker(
                 plan, program.partitions, shuffle, editors, letters, activity, this::foldRecords));
         abandoned = new AbandonedRows(plan);
+        deletedHistories = new DeletedHistories(
+                plan.tables().stream().map(table -> table.shape().name()).toList());
         deadLetterStage = plan.stages().get(Plan.DEAD_LETTER_STAGE);
         batch = new RecordBatch(plan, hotKeys);
         probes = batch.probes;
@@ -234,6 +238,8 @@ final class FoldExecutor {
                 int index = from + i;
                 if (feed != null) feed.updated(row, () -> encoded.account(index));
                 boolean written = row.isWritten();
+                if (update.delete() && written)
+                    deletedHistories.afterDeleting(table, row, task.timeMillis, own -> editors.of(task, own));
                 row.commit();
                 if (dropped != null && written) dropped.deletePages();
                 if (update.delete() && written)

@@ -22,19 +22,19 @@ final class HistoryEndpoints {
         // The port may not have heard of the deploy that added one.
         return client.refresh()
                 .exceptionally(_ -> null)
-                .thenCompose(
-                        _ -> client.map().catalog().derivations().history(table).isPresent()
+                .thenCompose(_ ->
+                        client.map().catalog().derivations().history(table).isPresent()
                                 ? history(client, request, get, data)
                                 : data.getIfAny(
                                         client,
                                         request,
-                                        get.asRow().row(),
+                                        new ReadSet().add(get.fields(), get.wholeKey()),
                                         "table '" + table + "' has no history, nor a row whose key ends in /history"));
     }
 
     private static CompletableFuture<Response> history(
             Tidetable client, Exchange request, Route.GetHistory get, DataEndpoints data) {
-        if (get.asRow().row().selection(0).fields() != null)
+        if (get.fields().fields() != null)
             throw Failure.Kind.INVALID.because("a history takes no fields. In a key, write /history as %2Fhistory");
         Session session = open(client, request, get.row());
         return data.work().listings().run(get.row().table(), () -> {

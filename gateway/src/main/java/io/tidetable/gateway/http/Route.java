@@ -3,6 +3,7 @@ package io.tidetable.gateway.http;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Selection;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.request.Operation;
 import io.tidetable.net.auth.Right;
@@ -15,8 +16,8 @@ import java.util.Optional;
 sealed interface Route {
     record GetRow(ReadSet row) implements Route {}
 
-    /** @param asRow the row that the address names if the table has no history, since a key may end in the same way */
-    record GetHistory(RowKey row, GetRow asRow) implements Route {}
+    /** @param wholeKey that of the row which the address names if the table has no history, since a key may end in the same way */
+    record GetHistory(RowKey row, Selection fields, byte[] wholeKey) implements Route {}
 
     /** @param fields none for all that the history keeps */
     record GetPastRow(RowKey row, long timeMillis, List<String> fields) implements Route {}

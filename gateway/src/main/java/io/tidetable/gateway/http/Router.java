@@ -60,11 +60,10 @@ final class Router {
         int endOfTable = path.startsWith(TABLES) ? path.indexOf('/', TABLES.length()) : -1;
         if (endOfTable > 0 && path.startsWith(ROWS, endOfTable)) {
             // The key is all the rest, so its slashes need no escape.
-            RowKey row = new RowKey(
-                    text(path.substring(TABLES.length(), endOfTable)),
-                    unescape(path.substring(endOfTable + ROWS.length())));
-            if (method.equals(HttpMethod.POST)) return new Route.UpdateRow(row);
-            return only(isGet(method), target, getRow(row, path, query));
+            String table = text(path.substring(TABLES.length(), endOfTable));
+            byte[] key = unescape(path.substring(endOfTable + ROWS.length()));
+            if (method.equals(HttpMethod.POST)) return new Route.UpdateRow(new RowKey(table, key));
+            return only(isGet(method), target, getRow(table, key, path, query));
         }
         if (isListing(path))
             return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), query));
@@ -106,16 +105,17 @@ final class Router {
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
     }
 
-    private static Route getRow(RowKey row, String path, Query query) {
+    private static Route getRow(String table, byte[] key, String path, Query query) {
         List<String> fields = query.isBare() ? null : query.fields().orElse(null);
         Optional<String> asOf = query.ifGiven("as_of");
         if (asOf.isPresent())
-            return new Route.GetPastRow(row, Listings.number(asOf.get(), "as_of"), fields == null ? List.of() : fields);
-        var get = new Route.GetRow(new ReadSet().add(new Selection(row.table(), fields), row.key()));
-        int keyBytes = row.key().length - HISTORY.length();
+            return new Route.GetPastRow(
+                    new RowKey(table, key), Listings.number(asOf.get(), "as_of"), fields == null ? List.of() : fields);
+        var selection = new Selection(table, fields);
+        int keyBytes = key.length - HISTORY.length();
         return path.endsWith(HISTORY) && keyBytes > 0
-                ? new Route.GetHistory(new RowKey(row.table(), Arrays.copyOf(row.key(), keyBytes)), get)
-                : get;
+                ? new Route.GetHistory(new RowKey(table, Arrays.copyOf(key, keyBytes)), selection, key)
+                : new Route.GetRow(new ReadSet().add(selection, key));
     }
 
     private static boolean isListing(String path) {

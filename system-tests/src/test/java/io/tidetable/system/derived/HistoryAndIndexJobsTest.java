@@ -142,6 +142,8 @@ class HistoryAndIndexJobsTest {
                     .json();
         members.client().session().sync();
 
+        assertThat(get("members/rows/" + "k".repeat(1024) + "/history").body.get("changes"))
+                .isEmpty();
         assertThat(get("members/rows/a%2Fhistory").body.at("/row/score").asLong())
                 .isOne();
         assertThat(get("teams/rows/a/history").body.at("/row/size").asLong()).isOne();
@@ -167,7 +169,12 @@ class HistoryAndIndexJobsTest {
                 var batch = new EventBatch(client.source(source));
                 batch.setString(0, "cy").endEvent();
                 assertThatThrownBy(() -> Futures.await(client.send("mine", 0, batch)))
-                        .hasMessageContaining("admin right");
+                        .hasMessageContaining("only a restore");
+                session.update(Update.of("dead_letters", "0-1-0-" + source.length())
+                        .set("stage", "move")
+                        .set("source", source)
+                        .set("record", new byte[] {2, 'c', 'y'})
+                        .set("time", 1));
             }
 
             assertThat(members.run("dead-letters", "resend", "--stage", "move", "--out-of-order")
