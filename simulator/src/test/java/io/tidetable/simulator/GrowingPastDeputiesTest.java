@@ -38,7 +38,7 @@ class GrowingPastDeputiesTest extends DeputiesScript {
 
     @Test
     void noDecisionOvertakesAPlainOne() {
-        Server member = follower();
+        Server member = others(world.control.voters()).getFirst();
         untilSent(ToController.Prepared.class, () -> {});
         world.network.delay(leader(), member, TrafficClass.PROMPT, DELAY_NANOS);
         world.timeline.runFor(50 * MILLI);
@@ -50,7 +50,7 @@ class GrowingPastDeputiesTest extends DeputiesScript {
 
     @Test
     void noHeartbeatOvertakesAPlainOne() {
-        Server member = follower();
+        Server member = others(world.control.voters()).getFirst();
         List<Long> sentNanos = new ArrayList<>();
         world.watch(new Watcher() {
             @Override

@@ -77,6 +77,7 @@ class StateTransfersTest extends Script {
 
         assertThat(imageVersions).singleElement().matches(version -> version < versionsAtImage.getFirst());
         assertThat(produceAndWait(returning, firstOf("last"))).isInstanceOf(Reply.Committed.class);
+        assertThat(requests).isOne();
     }
 
     private Reply produceAndWait(Server server, Request.Produce batch) {
