@@ -74,6 +74,24 @@ The late epochs came before the first move, while the new process took two of th
 A trial kept the workers from yielding while a lost node is awaited, for 20 s at most. In two runs the node's start then cost 0 and 0.1 s of stale reads, and the kill 0.2 and 0.7 s. The control's load generator fell seconds behind, so that run is void.
 The trial is not in the product. Workers that do not yield raise update p99, so it would lengthen the lapse after every death, also where no node shares the cores. That cost is not measured. [The patch](../experiments/no-yielding-in-a-restart) is kept.
 
+### A slow start gains nothing
+
+The return of the partitions was suspected once more. So [a patch](../experiments/slow-start) let a cold node take over eight partitions at first, and a quarter more in each round.
+One cluster at 1x on 1.3 million rows had the same node killed every 44 s, and started 2 s later. It ran on a virtual AMD EPYC whose other cores were busy, and its answers were not checked.
+
+| the new process | slow start | seconds' worth of stale reads: at the kill, afterwards | cores that the four others used |
+| --- | --- | --- | --- |
+| shares the eight cores, and does not grow its heap beforehand | yes | 0.6, 0.6 | 4.7 to 5.8 |
+| has two other cores | yes | 0, 0.55 | 5.5 to 6.8 |
+| has two other cores | no | 0.05, 0.35 | 4.5 to 7.1 |
+| shares the eight cores, and rests for half of its heap's growth | no | 0, 0 | 4.5 to 5.2 |
+
+The stale reads follow the last column, which is the host's speed at that moment, and not the pace of the moves. The patch is not in the product.
+
+Two earlier runs on shared cores had **9.5 and 15 seconds' worth,** nearly all before the first move. The new process then took 2 to 3 cores for 12 s, and the others' workers got 1.3 of the 1.9 that they needed.
+Its largest part was the heap, at 0.6 to 0.9 cores. The rest between two steps had counted only the allocation, and not the move to huge pages, which another thread made and which takes most of the time.
+Now a step includes that move, and the node takes a quarter of a core for it while workers on its machine are busy. Loading classes and compiling still take about 1.5 cores for 15 s.
+
 ### What is left
 
-A cold cluster is fresh within 5 s only if its code is compiled before the load comes. That needs a rehearsal of the job on made-up events, reads and a query, in the job's own class loader. It was not built.
+An idle node now [rehearses](rehearsal.md). A cluster that meets its load at once, as after a restart of all nodes, is as slow as before.

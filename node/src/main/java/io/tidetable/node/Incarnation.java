@@ -19,20 +19,23 @@ import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.node.jobs.ProcessRole;
+import io.tidetable.node.jobs.ScratchRole;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
-import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.port.ClientPolicy;
 import io.tidetable.node.port.ClientPort;
 import io.tidetable.node.process.ChunksAndReports;
 import io.tidetable.node.process.CrashReports;
+import io.tidetable.node.rehearsal.UnsyncedDisk;
 import io.tidetable.node.security.PrivateFiles;
-import io.tidetable.node.threads.FreeTime;
+import io.tidetable.node.threads.CoreSharing;
+import io.tidetable.node.threads.MemoryGauge;
 import io.tidetable.node.threads.ProcessUsage;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
 import io.tidetable.node.trace.EpochTrace;
 import io.tidetable.storage.Storage;
+import io.tidetable.storage.io.Disk;
 import io.tidetable.storage.io.FileDisk;
 import io.tidetable.storage.spill.SpillFolder;
 import io.tidetable.wire.Refusal;
@@ -62,10 +65,14 @@ final class Incarnation implements AutoCloseable {
             ProcessRole role,
             Supplier<byte[]> metrics,
             DamageLog damage,
-            MemoryAccount memory,
+            MemoryGauge memory,
             Gathering gathering,
-            FreeTime freeTime,
-            Stopwatch stopwatch) {}
+            CoreSharing cores,
+            Stopwatch stopwatch) {
+        boolean isScratch() {
+            return role instanceof ScratchRole;
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
     private static final long WORKERS_END_MILLIS = 1_000;
@@ -130,22 +137,17 @@ final class Incarnation implements AutoCloseable {
     static Incarnation start(Surroundings around, Timer longTasks) throws IOException {
         var spill =
                 new SpillFolder(PrivateFiles.closeFolder(around.config.folder().spill()), around.config.diskIo());
-        EpochTrace trace = EpochTrace.ofThisProcess(around.config.id());
+        EpochTrace trace = around.isScratch() ? EpochTrace.NONE : EpochTrace.ofThisProcess(around.config.id());
         ProtocolThread host = new ProtocolThread(
                 nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory, around.gathering);
         host.keep(trace);
         ServerConfig.Threads threads = around.config.threads();
-        var workers = new WorkerPool(
-                host,
-                threads.workers(),
-                threads.workerPriority(),
-                around.freeTime::yieldingPays,
-                around.freeTime::onRequestCore);
-        workers.moveSeldomWhile(around.freeTime::workersAreTied);
+        var workers = new WorkerPool(host, threads.workers(), threads.workerPriority(), around.cores);
         Storage storage;
         try {
+            Disk disk = FileDisk.lock(around.config.folder().store(), around.config.diskIo(), Memory::allocate);
             storage = Storage.open(
-                    FileDisk.lock(around.config.folder().store(), around.config.diskIo(), Memory::allocate),
+                    around.isScratch() ? new UnsyncedDisk(disk) : disk,
                     host::execute,
                     host::executeUrgently,
                     host::fail,

@@ -72,9 +72,6 @@ public final class Server {
     /** For how long a node goes on serving after {@code /readyz} has begun to fail, so that load balancers notice and requests end. */
     private static final Duration STOP_NOTICE = Duration.ofSeconds(5);
 
-    /** The start itself needs the cores first, and so does the loading of rows. */
-    private static final Duration REHEARSAL_DELAY = Duration.ofSeconds(3);
-
     private final ServerConfig config;
     private final Gathering gathering;
     private final Parentage parentage;
@@ -160,7 +157,7 @@ public final class Server {
                 KafkaSinks sinks = new KafkaSinks(
                         config.id(), own.clientOptions(config.advertised(), tls), registry, plan.sinkBytes())) {
             if (parentage instanceof Parentage.Node)
-                memory.prepareHeap(config.protocol().founding().partitions());
+                memory.prepareHeap(config.protocol().founding().partitions(), freeTime::batchesNeedTheCores);
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(
                     new PausableSources(List.of(kafka, feeds)),
@@ -183,7 +180,9 @@ public final class Server {
                     freeTime,
                     UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
             supervisor = Optional.of(new Supervisor(around, acceptor, stopped, registry));
-            if (!isForDev()) rehearseWhenReady();
+            if (!isForDev())
+                new WarmUp(config, freeTime, gathering, memory, () -> stopping || stopped.isDone())
+                        .start(this::ready, parentage instanceof Parentage.Node);
             supervisor.get().run();
         }
         stopped.join();
@@ -213,14 +212,6 @@ public final class Server {
     /** As the probe {@code /readyz}. */
     public boolean ready() {
         return !stopping && current().filter(Incarnation::ready).isPresent();
-    }
-
-    private void rehearseWhenReady() {
-        CompletableFuture.delayedExecutor(REHEARSAL_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-                .execute(() -> {
-                    if (ready()) Node.rehearseFailover();
-                    else if (!stopped.isDone()) rehearseWhenReady();
-                });
     }
 
     private boolean isForDev() {

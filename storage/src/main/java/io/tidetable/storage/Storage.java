@@ -11,7 +11,6 @@ import io.tidetable.storage.folder.Folder;
 import io.tidetable.storage.folder.SetAside;
 import io.tidetable.storage.io.Buffers;
 import io.tidetable.storage.io.Disk;
-import io.tidetable.storage.io.FileDisk;
 import io.tidetable.storage.io.Sizes;
 import io.tidetable.storage.io.Tasks;
 import io.tidetable.storage.io.Threads;
@@ -72,7 +71,7 @@ public final class Storage implements Closeable {
      * @param hurried whether epochs wait for chunks. Other threads then read them, which keep the normal priority.
      */
     public static Storage open(
-            FileDisk disk,
+            Disk disk,
             Executor protocol,
             Executor urgent,
             Consumer<Throwable> failed,

@@ -74,6 +74,29 @@ public record Tuning(
             true,
             true);
 
+    public Tuning withCheckpointAge(Duration age) {
+        return new Tuning(
+                suspectAfter,
+                stallAfter,
+                updateLinger,
+                exactBatches,
+                rangeBytes,
+                epochBytes,
+                backlogBytes,
+                pendingUpdateBytes,
+                keyLifetime,
+                readableEpochs,
+                replayDebt,
+                age,
+                lineageBytes,
+                chunkBytes,
+                bulkBytesPerSecond,
+                followerSpread,
+                deputiesAbove,
+                standbys,
+                balance);
+    }
+
     /** How many epochs commit in that many intervals under a live load, while epochs are short. */
     public int epochsIn(int intervals) {
         return exactBatches ? intervals : 2 * intervals;

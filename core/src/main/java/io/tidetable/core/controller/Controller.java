@@ -118,7 +118,9 @@ final class Controller {
     }
 
     private boolean mayStart(int members) {
-        int seeds = Math.max(Planner.MIN_NODES, context.config().seeds().size());
+        int seeds = Math.max(
+                context.ports().controlLog().leastFounders(),
+                context.config().seeds().size());
         return context.ports().names().mayStart(members, seeds);
     }
 

@@ -7,6 +7,16 @@ import java.util.Optional;
  * calendars that have leapt. It does not outlast a restart of the machine.
  */
 public interface Stopwatch {
+    Stopwatch NONE = new Stopwatch() {
+        @Override
+        public void set(long epoch, long batchMillis) {}
+
+        @Override
+        public Optional<Reading> read() {
+            return Optional.empty();
+        }
+    };
+
     /**
      * @param epoch one that it was set by, no earlier than the last at which batch time changed its course. A node that has been
      *     down may have missed such a change, so the reading with the highest epoch is right.

@@ -14,14 +14,18 @@ import java.util.zip.ZipOutputStream;
 
 /** The job without tables or sources. As main, it leaves the nodes' own processes with no code that could fail. */
 public final class EmptyJob implements Job {
-    /** Its jar holds no class, and only names this one. */
     public static JobSpec spec() {
+        return naming(EmptyJob.class);
+    }
+
+    /** For a job that is part of the release. Its jar holds no class, and only names that one. */
+    static JobSpec naming(Class<? extends Job> job) {
         var jar = new ByteArrayOutputStream();
         try (var zip = new ZipOutputStream(jar)) {
             var service = new ZipEntry("META-INF/services/" + Job.class.getName());
             service.setTimeLocal(LocalDateTime.of(2000, 1, 1, 0, 0));
             zip.putNextEntry(service);
-            zip.write(EmptyJob.class.getName().getBytes(StandardCharsets.UTF_8));
+            zip.write(job.getName().getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

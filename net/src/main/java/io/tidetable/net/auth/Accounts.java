@@ -35,6 +35,11 @@ public final class Accounts {
         this.open = open;
     }
 
+    /** Nobody may call until an account is added. */
+    public static Accounts none() {
+        return new Accounts(false);
+    }
+
     /** No accounts: every caller is {@link Account#ANONYMOUS}. Only for a node that listens on loopback alone. */
     public static Accounts openOnLoopback() {
         return new Accounts(true);

@@ -64,6 +64,11 @@ public final class Gathering {
         return pays ? 1 : busy ? 2 : 4;
     }
 
+    /** Whether the node's workers have had more than a little work lately. */
+    public boolean batchesRun() {
+        return batchesRun;
+    }
+
     public Turns turnsOf(EventLoop loop) {
         return turns.computeIfAbsent(loop, _ -> new PacedTurns((SingleThreadEventLoop) loop, this::turnNanos));
     }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What differs between a node's own process and the process of a named job. */
-public sealed interface ProcessRole extends AutoCloseable permits ParentRole, ChildRole {
+public sealed interface ProcessRole extends AutoCloseable permits ParentRole, ChildRole, ScratchRole {
     LoadGuard loadGuard();
 
     /** @throws IllegalArgumentException with the cause, if that version may not run in this kind of process */

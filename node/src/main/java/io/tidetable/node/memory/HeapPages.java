@@ -21,7 +21,7 @@ public final class HeapPages {
     private long committedBytes;
 
     /** Call again whenever the heap may have grown. */
-    public void follow() {
+    public synchronized void follow() {
         long now = Runtime.getRuntime().totalMemory();
         if (now == committedBytes || !Files.exists(MAPS)) return;
         committedBytes = now;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
@@ -25,7 +26,8 @@ final class JvmMemory {
      */
     private static final long USUAL_HEAP_BYTES = 2L << 30;
 
-    private static final int BALLAST_STEP_BYTES = 64 << 20;
+    private static final int BALLAST_STEP_BYTES = 32 << 20;
+    private static final int REST_FACTOR = 3;
     private static final int ARRAY_HEADER_BYTES = 64;
 
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
@@ -49,10 +51,12 @@ final class JvmMemory {
 
     /**
      * Makes the collector commit that much heap, or what it aims at if that is less. It gives back what then stays unused for minutes.
-     * It rests for half of the time, since other nodes on the machine may be under load.
+     * It takes a quarter of a core while epochs on this machine need the cores.
      * A process without the optimising compiler, or with another collector, is meant to stay small, and is left alone.
+     *
+     * @param grown is run after each step, and counts as part of it
      */
-    void growHeapTo(long bytes) {
+    void growHeapTo(long bytes, Runnable grown, BooleanSupplier coresAreNeeded) {
         if (!heapIsApart || !options.getVMOption("TieredStopAtLevel").getValue().equals("4")) return;
         long aimBytes = Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue());
         long targetBytes = Math.min(Math.min(bytes, aimBytes), runtime.maxMemory() * 2 / 3);
@@ -61,7 +65,8 @@ final class JvmMemory {
             ballastBytes = (ballast.size() + 1L) * BALLAST_STEP_BYTES;
             long startNanos = System.nanoTime();
             ballast.add(new byte[BALLAST_STEP_BYTES - ARRAY_HEADER_BYTES]);
-            LockSupport.parkNanos(System.nanoTime() - startNanos);
+            grown.run();
+            if (coresAreNeeded.getAsBoolean()) LockSupport.parkNanos((System.nanoTime() - startNanos) * REST_FACTOR);
         }
         if (ballast.isEmpty()) return;
         ballast.clear();

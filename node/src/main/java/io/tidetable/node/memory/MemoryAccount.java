@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Holds this process's memory against its limits, several times an epoch, and exports the result. */
@@ -26,6 +27,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     private static final long HEAP_BYTES_PER_PARTITION = 512 << 10;
 
     private volatile MemoryLimits limits;
+    private final HeapPages pages = new HeapPages();
     private final JvmMemory jvm = new JvmMemory();
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().name("memory-", 1).daemon().factory());
@@ -42,7 +44,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         Memory.returnFreedBlocks();
         jvm.aimHeapAt(limits.plan().usualHeapBytes(use.mostHeap()));
         every(PERIOD, this::measure);
-        every(PERIOD, new HeapPages()::follow);
+        every(PERIOD, pages::follow);
         every(GIVE_BACK_PERIOD, this::giveBack);
         gauge(meters, "pressure.ratio", "How full memory is; input is pushed back on at 1", this::pressure);
         gauge(meters, "limit.bytes", "The limit for the whole process", () -> this.limits.processBytes());
@@ -55,8 +57,8 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
      * Has the heap take its usual size now, since growing it under a load takes a core for many seconds. The partitions tell how
      * much load the cluster was made for, so a small cluster stays small.
      */
-    public void prepareHeap(int partitions) {
-        timer.execute(() -> jvm.growHeapTo(partitions * HEAP_BYTES_PER_PARTITION));
+    public void prepareHeap(int partitions, BooleanSupplier coresAreNeeded) {
+        timer.execute(() -> jvm.growHeapTo(partitions * HEAP_BYTES_PER_PARTITION, pages::follow, coresAreNeeded));
     }
 
     /** Sets this process's share of the node's memory, which changes as named jobs come and go. Any thread. */
@@ -75,6 +77,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     }
 
     /** The rows of earlier incarnations count as any other memory does, until they are freed. */
+    @Override
     public void follow(OffHeapEngine current, ThreadBuffers ofWorkers) {
         workersBuffers = ofWorkers;
         engine = Optional.of(current);

@@ -13,13 +13,21 @@ final class CompilerPriority {
 
     private final Runnable lower;
     private int busySamples;
+    private volatile boolean warm;
 
     CompilerPriority(Runnable lower) {
         this.lower = lower;
     }
 
+    /** Any thread. */
+    boolean isWarm() {
+        return warm;
+    }
+
     /** Call each second. */
     void review(double batchCores) {
-        if (batchCores >= BUSY_CORES && busySamples < BUSY_SAMPLES && ++busySamples == BUSY_SAMPLES) lower.run();
+        if (warm || batchCores < BUSY_CORES || ++busySamples < BUSY_SAMPLES) return;
+        warm = true;
+        lower.run();
     }
 }

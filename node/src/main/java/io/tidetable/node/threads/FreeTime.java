@@ -8,11 +8,13 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** Measures each second how much processor time a node has free. {@link Gathering}, {@link ThreadPlacement}, {@link Yielding} and {@link CompilerPriority} go by that. */
-public final class FreeTime implements AutoCloseable {
+public final class FreeTime implements CoreSharing, AutoCloseable {
     private static final SparseLog LOG = new SparseLog(FreeTime.class);
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -31,6 +33,11 @@ public final class FreeTime implements AutoCloseable {
     /** If those cores are full, and the request threads have used less than this share of them, some other program is there too. */
     private static final double MIN_OWN_SHARE = 0.7;
 
+    /** Epochs come in bursts, and need the idle time too unless this share is idle. Workers count from the second share on. */
+    private static final double AMPLE_IDLE = 0.4;
+
+    private static final double MIN_BATCH_SHARE = 0.05;
+
     private final Gathering gathering;
     private final List<Integer> allowed = Scheduler.allowedCores();
     private final int available = Runtime.getRuntime().availableProcessors();
@@ -44,6 +51,9 @@ public final class FreeTime implements AutoCloseable {
     private long sampledNanos = System.nanoTime();
     private long usedNanos = SYSTEM.getProcessCpuTime();
     private CoreTimes times = CoreTimes.NONE;
+    private volatile double freeShare;
+    private volatile boolean batchesNeedTheCores;
+    private volatile Future<?> rehearsal = CompletableFuture.completedFuture(null);
     private volatile List<Integer> keptForRequests = List.of();
     private volatile boolean workersAreTied;
 
@@ -59,18 +69,38 @@ public final class FreeTime implements AutoCloseable {
         Thread.ofPlatform().name("free-time").daemon().start(() -> watch(placeThreads && !limited));
     }
 
-    /** Whether the node's workers should yield to its other threads. */
+    /** The share of the node's processor time that was free in the last second. */
+    public double freeShare() {
+        return freeShare;
+    }
+
+    /** Whether workers of any node on this machine are busy, and little time is idle. */
+    public boolean batchesNeedTheCores() {
+        return batchesNeedTheCores;
+    }
+
+    /** Whether the node has had so much work that its code is compiled. */
+    public boolean isWarm() {
+        return compiler.isWarm();
+    }
+
+    /** A rehearsal's threads have the names of the node's own. Their work must not count, so no thread is placed meanwhile. */
+    public void overlookThreadsUntil(Future<?> end) {
+        rehearsal = end;
+    }
+
+    @Override
     public boolean yieldingPays() {
         return yielding.pays();
     }
 
-    /** Whether the calling thread is on one of the cores that this node keeps for its requests. */
+    @Override
     public boolean onRequestCore() {
         List<Integer> kept = keptForRequests;
         return !kept.isEmpty() && kept.contains(Scheduler.currentCore());
     }
 
-    /** Whether each core that is kept for requests has a worker of its own. */
+    @Override
     public boolean workersAreTied() {
         return workersAreTied;
     }
@@ -103,12 +133,15 @@ public final class FreeTime implements AutoCloseable {
         CoreTimes before = times;
         if (Scheduler.IS_LINUX) times = CoreTimes.read(Path.of("/proc/stat"));
         double unused = 1 - used / ((limited ? share : available) * elapsed);
-        gathering.review(Math.min(times.idleSince(before, allowed), unused), share, elapsed);
+        freeShare = Math.min(times.idleSince(before, allowed), unused);
+        gathering.review(freeShare, share, elapsed);
+        double idle = times.idleSince(before, allowed);
+        batchesNeedTheCores = idle < AMPLE_IDLE && times.leftSince(before, allowed) - idle > MIN_BATCH_SHARE;
         boolean crowded = times.leftSince(before, allowed) < MIN_LEFT;
-        ThreadPlacement.Use use = placement.use(elapsed);
+        ThreadPlacement.Use use = rehearsal.isDone() ? placement.use(elapsed) : ThreadPlacement.Use.NONE;
         boolean contested = times.leftSince(before, placement.requestCores()) < MIN_LEFT_BESIDE_REQUESTS
                 && placement.shareUsed(use) < MIN_OWN_SHARE;
-        yielding.review(times.idleSince(before, allowed), use.workers());
+        yielding.review(idle, use.workers());
         compiler.review(use.workers());
         placement.place(crowded || contested ? ThreadPlacement.Use.NONE : use);
         keptForRequests = placement.requestCores();

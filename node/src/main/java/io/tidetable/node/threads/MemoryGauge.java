@@ -1,11 +1,16 @@
 package io.tidetable.node.threads;
 
 import io.tidetable.core.spi.Host;
+import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.engine.memory.ThreadBuffers;
 
 /** What the protocol is told of the process's memory; see {@link Host}. Any thread. */
 @FunctionalInterface
 public interface MemoryGauge {
     double pressureWith(long rowBytes);
+
+    /** Names what a new incarnation keeps its rows and work in. */
+    default void follow(OffHeapEngine engine, ThreadBuffers ofWorkers) {}
 
     default void reserve(long bytes) {}
 

@@ -37,8 +37,7 @@ public final class WorkerPool implements Workers {
 
     private final ProtocolThread host;
     private final int count;
-    private final BooleanSupplier yieldingPays;
-    private final BooleanSupplier onRequestCore;
+    private final CoreSharing cores;
     private final List<Queue<Runnable>> queues = Stream.<Queue<Runnable>>generate(ConcurrentLinkedQueue::new)
             .limit(Urgency.values().length)
             .toList();
@@ -61,20 +60,10 @@ public final class WorkerPool implements Workers {
     private volatile long hurryEndNanos = System.nanoTime() - RECOMPILING.toNanos();
     private volatile boolean stopped;
 
-    /**
-     * @param yieldingPays see {@link Yielding}
-     * @param onRequestCore whether the calling thread is on a core that is kept for requests
-     */
-    public WorkerPool(
-            ProtocolThread host,
-            int count,
-            WorkerPriority priority,
-            BooleanSupplier yieldingPays,
-            BooleanSupplier onRequestCore) {
-        this.onRequestCore = onRequestCore;
+    public WorkerPool(ProtocolThread host, int count, WorkerPriority priority, CoreSharing cores) {
+        this.cores = cores;
         this.host = host;
         this.count = count;
-        this.yieldingPays = yieldingPays;
         background = new BackgroundWork(new ForBackground(), count);
         forRelief = priority == WorkerPriority.NORMAL ? forWorkers : new Semaphore(0);
         hire("worker-", count, priority, forWorkers, this::mostUrgent);
@@ -83,6 +72,7 @@ public final class WorkerPool implements Workers {
         hire("hot-key-", 1, WorkerPriority.NORMAL, forLongest, longest::poll);
         hire("query-", 1, WorkerPriority.NORMAL, forBrief, brief::poll);
         hire("spill-", DISK_THREADS, WorkerPriority.NORMAL, forDisk, onDisk::poll);
+        mover.slowDownWhile(cores::workersAreTied);
         threads.add(mover.thread());
         threads.forEach(Thread::start);
     }
@@ -91,7 +81,8 @@ public final class WorkerPool implements Workers {
             String name, int size, WorkerPriority priority, Semaphore permits, Supplier<@Nullable Runnable> next) {
         Runnable life = () -> work(priority, permits, next);
         for (int i = 0; i < size; i++) {
-            Thread thread = priority == WorkerPriority.IDLE ? new IdleWorker(life, onRequestCore) : new Thread(life);
+            Thread thread =
+                    priority == WorkerPriority.IDLE ? new IdleWorker(life, cores::onRequestCore) : new Thread(life);
             thread.setName(name + (threads.size() + 1));
             thread.setDaemon(true);
             threads.add(thread);
@@ -181,7 +172,7 @@ public final class WorkerPool implements Workers {
     /** The permits of the crew that works now. The relief crew takes over what waits for the other. */
     private Semaphore onDuty() {
         boolean recovered = System.nanoTime() - hurryEndNanos >= RECOMPILING.toNanos();
-        if (mayYield && yieldingPays.getAsBoolean() && recovered) return forWorkers;
+        if (mayYield && cores.yieldingPays() && recovered) return forWorkers;
         forRelief.release(forWorkers.drainPermits());
         if (stopped) wakeAll();
         return forRelief;
@@ -209,11 +200,6 @@ public final class WorkerPool implements Workers {
             T result = work.get();
             host.execute(() -> then.accept(result));
         };
-    }
-
-    /** See {@link FreeTime#workersAreTied}. */
-    public void moveSeldomWhile(BooleanSupplier workersAreTied) {
-        mover.slowDownWhile(workersAreTied);
     }
 
     /** The buffers that tasks borrow. */

@@ -47,8 +47,7 @@ public enum WorkerPriority {
      * requests and the recovery. The JVM's own option for that would lower the quick compiler's priority too.
      */
     public void applyToCompiler() {
-        for (SystemThread thread : SystemThread.all())
-            if (thread.name().startsWith("C2 Compiler")) unrelieved().applyTo(thread.id());
+        for (SystemThread thread : new Compilers().threads()) unrelieved().applyTo(thread.id());
     }
 
     private void applyTo(int thread) {

@@ -54,7 +54,7 @@ class HeapGrowthTest {
         static void main() {
             var jvm = new JvmMemory();
             jvm.aimHeapAt(Long.MAX_VALUE);
-            Thread growing = Thread.ofPlatform().start(() -> jvm.growHeapTo(512 << 20));
+            Thread growing = Thread.ofPlatform().start(() -> jvm.growHeapTo(512 << 20, () -> {}, () -> false));
             long mostLiveBytes = 0;
             while (growing.isAlive()) {
                 System.gc();

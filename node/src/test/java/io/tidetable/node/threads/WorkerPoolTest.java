@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class WorkerPoolTest {
 
     private final ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0, new Gathering(Duration.ZERO));
     private final AtomicBoolean crowded = new AtomicBoolean();
-    private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW, () -> !crowded.get(), () -> true);
+    private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW, yieldingIf(() -> !crowded.get()));
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     @AfterEach
@@ -43,7 +44,7 @@ class WorkerPoolTest {
     @Test
     void theMostUrgentWorkRunsFirstAndItsResultReachesTheProtocolThread() throws InterruptedException {
         BlockingQueue<Urgency> done = new LinkedBlockingQueue<>();
-        WorkerPool oneThread = new WorkerPool(host, 1, WorkerPriority.NORMAL, () -> false, () -> true);
+        WorkerPool oneThread = new WorkerPool(host, 1, WorkerPriority.NORMAL, yieldingIf(() -> false));
         occupy(oneThread);
         var urgencies = List.of(Urgency.RECOVERY, Urgency.BARRIER, Urgency.INPUT, Urgency.STANDBY);
         for (Urgency urgency : urgencies.reversed())
@@ -76,7 +77,7 @@ class WorkerPoolTest {
     @Test
     void backgroundWorkGetsATurnHoweverMuchWaitsForTheStandbys() throws InterruptedException {
         BlockingQueue<Urgency> done = new LinkedBlockingQueue<>();
-        WorkerPool oneThread = new WorkerPool(host, 1, WorkerPriority.NORMAL, () -> false, () -> true);
+        WorkerPool oneThread = new WorkerPool(host, 1, WorkerPriority.NORMAL, yieldingIf(() -> false));
         occupy(oneThread);
         for (int fold = 0; fold < 100; fold++) oneThread.run(Urgency.STANDBY, () -> Urgency.STANDBY, done::add);
         oneThread.run(Urgency.BACKGROUND, () -> Urgency.BACKGROUND, done::add);
@@ -161,7 +162,7 @@ class WorkerPoolTest {
 
     @Test
     void aSecondWorkerTakesWhatWaitsBehindAHungOne() {
-        WorkerPool ofTwo = new WorkerPool(host, 2, WorkerPriority.LOW, () -> true, () -> true);
+        WorkerPool ofTwo = new WorkerPool(host, 2, WorkerPriority.LOW, yieldingIf(() -> true));
         CompletableFuture<Boolean> next = new CompletableFuture<>();
         ofTwo.run(Urgency.BARRIER, release::join, _ -> {});
         ofTwo.run(Urgency.BACKGROUND, release::isDone, next::complete);
@@ -182,7 +183,7 @@ class WorkerPoolTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void anIdleWorkerIsNiceTooSoThatItDoesNotCountAsACrowd() {
-        WorkerPool idle = new WorkerPool(host, 1, WorkerPriority.IDLE, () -> true, () -> true);
+        WorkerPool idle = new WorkerPool(host, 1, WorkerPriority.IDLE, yieldingIf(() -> true));
         CompletableFuture<String> worker = new CompletableFuture<>();
         idle.run(Urgency.INPUT, WorkerPoolTest::niceness, worker::complete);
         assertThat(Integer.parseInt(worker.join())).isEqualTo(Math.min(19, Integer.parseInt(niceness()) + 10));
@@ -211,5 +212,19 @@ class WorkerPoolTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static CoreSharing yieldingIf(BooleanSupplier pays) {
+        return new CoreSharing() {
+            @Override
+            public boolean yieldingPays() {
+                return pays.getAsBoolean();
+            }
+
+            @Override
+            public boolean onRequestCore() {
+                return true;
+            }
+        };
     }
 }

@@ -45,6 +45,11 @@ public interface ControlLog {
         return false;
     }
 
+    /** The fewest nodes on which a new cluster starts. */
+    default int leastFounders() {
+        return VOTERS;
+    }
+
     /** How many nodes keep each partition. */
     default int copies() {
         return hasOneNode() ? 1 : 3;
