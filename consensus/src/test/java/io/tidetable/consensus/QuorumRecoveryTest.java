@@ -3,6 +3,7 @@ package io.tidetable.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.consensus.voters.Phase;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -62,6 +64,33 @@ final class QuorumRecoveryTest {
             cluster.start(ALL);
             cluster.commit("regrouped");
         }
+    }
+
+    /** The second snapshot is encoded from a copy, while later records commit. */
+    @Test
+    void recordsThatCommitDuringALargeSnapshotOutliveARestartOfAll() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 5)) {
+            byte[] large = new byte[9 << 20];
+            Arrays.fill(large, Lines.KEPT);
+            for (int count = 1; count <= 3; count++) cluster.commit(Arrays.copyOf(large, large.length - count));
+            for (int record = 0; largestSnapshot(cluster.folder(0)) < large.length * 3L / 2; record++) {
+                assertThat(record).isLessThan(2000);
+                cluster.commit("meanwhile " + record);
+            }
+            cluster.kill(ALL);
+            cluster.start(ALL);
+            cluster.commit("regrouped");
+        }
+    }
+
+    private static long largestSnapshot(Path folder) {
+        return Arrays.stream(Objects.requireNonNull(folder.toFile().listFiles()))
+                .map(seat -> new File(seat, "snapshots").listFiles())
+                .filter(Objects::nonNull)
+                .flatMap(Arrays::stream)
+                .mapToLong(File::length)
+                .max()
+                .orElse(0);
     }
 
     @Test

@@ -39,6 +39,10 @@ final class AppliedLog extends BaseStateMachine {
     private VoterSet voterSet = VoterSet.NONE;
     private long bytesUntilSnapshot;
     private long snapshotIndex;
+    private boolean large;
+
+    /** A later snapshot from elsewhere cancels it, since only the newest may be written. */
+    private @Nullable CompletableFuture<Snapshots.Snapshot> encoding;
 
     private volatile View configuration = View.NONE;
     private volatile boolean paused;
@@ -91,6 +95,7 @@ final class AppliedLog extends BaseStateMachine {
     }
 
     synchronized void restore(Snapshots.Snapshot snapshot) {
+        encoding = null;
         machine.restore(snapshot.state());
         fragments = new Fragments();
         voterSet = snapshot.view().voterSet();
@@ -138,13 +143,8 @@ final class AppliedLog extends BaseStateMachine {
 
     @Override
     public long takeSnapshot() {
-        TermIndex last = getLastAppliedTermIndex();
-        boolean due = bytesUntilSnapshot <= 0 || last.getIndex() - snapshotIndex >= SNAPSHOT_AFTER_ENTRIES;
-        if (!due || stopped || !fragments.betweenRecords()) return RaftLog.INVALID_LOG_INDEX;
-        Snapshots.Snapshot snapshot;
-        synchronized (this) {
-            snapshot = new Snapshots.Snapshot(view(last), configuration, machine.snapshot());
-        }
+        Snapshots.Snapshot snapshot = nextSnapshot();
+        if (snapshot == null) return RaftLog.INVALID_LOG_INDEX;
         try {
             snapshots.write(snapshot);
         } catch (IOException e) {
@@ -152,12 +152,35 @@ final class AppliedLog extends BaseStateMachine {
             return RaftLog.INVALID_LOG_INDEX;
         }
         snapshotTaken(snapshot);
-        return last.getIndex();
+        return snapshotIndex;
+    }
+
+    /** No record is applied while this thread works, and so no epoch commits. So another thread encodes a large state, from a copy. */
+    private synchronized Snapshots.@Nullable Snapshot nextSnapshot() {
+        if (stopped) return null;
+        CompletableFuture<Snapshots.Snapshot> begun = encoding;
+        if (begun != null) {
+            if (!begun.isDone()) return null;
+            encoding = null;
+            return begun.join();
+        }
+        TermIndex last = getLastAppliedTermIndex();
+        boolean due = bytesUntilSnapshot <= 0 || last.getIndex() - snapshotIndex >= SNAPSHOT_AFTER_ENTRIES;
+        if (!due || !fragments.betweenRecords()) return null;
+        View at = view(last);
+        View stable = configuration;
+        if (!large) return new Snapshots.Snapshot(at, stable, machine.snapshot());
+        ControlLog.Machine copy = machine.copy();
+        encoding = CompletableFuture.supplyAsync(
+                () -> new Snapshots.Snapshot(at, stable, copy.snapshot()),
+                task -> Thread.ofPlatform().name("control-snapshot").daemon().start(task));
+        return null;
     }
 
     /** Replaces the stored snapshot with one from memory. Not while a leader's snapshot may be arriving. */
     synchronized void rewriteSnapshot() throws IOException {
         if (stopped || paused || !fragments.betweenRecords()) return;
+        encoding = null;
         snapshots.write(new Snapshots.Snapshot(view(getLastAppliedTermIndex()), configuration, machine.snapshot()));
     }
 
@@ -208,6 +231,7 @@ final class AppliedLog extends BaseStateMachine {
 
     private void snapshotTaken(Snapshots.Snapshot snapshot) {
         snapshotIndex = snapshot.view().at().index();
+        large = snapshot.state().length > SNAPSHOT_AFTER_BYTES;
         bytesUntilSnapshot = Math.max(SNAPSHOT_AFTER_BYTES, snapshot.state().length);
     }
 
