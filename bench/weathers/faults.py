@@ -79,11 +79,18 @@ class Weather:
 
     def pauses(self) -> None:
         for _ in self.beats(lambda: self.dice.uniform(1, 2)):
-            node, seconds = self.anyone(), self.dice.uniform(0.2, 0.9)
-            self.touch(node, seconds)
-            self.cluster.send(node, signal.SIGSTOP)
-            time.sleep(seconds)
-            self.cluster.send(node, signal.SIGCONT)
+            self.pause(self.anyone(), self.dice.uniform(0.2, 0.9))
+
+    def pause(self, node: str, seconds: float) -> None:
+        self.touch(node, seconds)
+        self.cluster.send(node, signal.SIGSTOP)
+        time.sleep(seconds)
+        self.cluster.send(node, signal.SIGCONT)
+
+    def frozen_controller(self) -> None:
+        for _ in self.beats(lambda: 20):
+            if self.probes.status["controller"]:
+                self.pause(self.probes.status["controller"], 5)
 
     def kill(self, every: int) -> None:
         for _ in self.beats(lambda: every):

@@ -1,5 +1,10 @@
 package io.tidetable.simulator;
 
+import io.tidetable.wire.AdminRequest;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.metadata.decision.Decision;
+import java.util.ArrayList;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -185,6 +190,36 @@ class RevealTest extends AccountScript {
             assertThat(epochOf(pooled(OTHER))).isEqualTo(before);
             world.timeline.runFor(MILLI);
         }
+    }
+
+    /** Planning holds a real controller's thread for a tenth of a second. */
+    @Test
+    void noMoveIsPlannedWhileACommitSpreads() {
+        Server draining = world.servers.stream()
+                .filter(server -> !server.equals(leader()) && !server.equals(follower()))
+                .toList()
+                .getLast();
+        long[] busyUntil = {0};
+        List<Long> early = new ArrayList<>();
+        world.watch(new Watcher() {
+            @Override
+            public void committed(byte[] record) {
+                for (Decision decision : Proposal.CODEC.decode(record).decisions()) {
+                    if (decision instanceof Decision.Commit) {
+                        Objects.requireNonNull(follower().incarnation()).holdUp(30 * MILLI);
+                        busyUntil[0] = world.now() + 30 * MILLI;
+                    } else if (decision instanceof Decision.PrepareTransfer && world.now() < busyUntil[0])
+                        early.add(world.now());
+                }
+            }
+        });
+        world.timeline.every(100 * MILLI, () -> ask(leader(), move(events++)));
+        world.timeline.runFor(2 * SECOND);
+
+        ask(leader(), new AdminRequest.Drain(0, draining.name, true));
+        within(10, () -> owned(draining) == 0);
+
+        assertThat(early).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.admin.AdminService;
 import io.tidetable.core.controller.admin.Candidate;
@@ -87,16 +88,16 @@ final class Controller {
             SenderDirectory senders,
             Probation probation,
             ToMember.Hiccups hiccups,
-            long inheritedFreshNanos) {
+            Lease inherited) {
         this.context = context;
         state = context.state();
         var detector = new FailureDetector(state, context.tuning());
         pauses = new OwnPauses(detector.patience(), context.now());
-        tracker = new HeartbeatTracker(context, detector);
+        tracker = new HeartbeatTracker(context, detector, inherited.unrenewedNanos());
         missing = new MissingSenders(context, senders);
-        freshness = new Freshness(context, missing, inheritedFreshNanos);
+        freshness = new Freshness(context, missing, inherited.freshNanos());
         leases = new Leases(context, tracker, freshness);
-        lone = new LoneSilence(context, tracker, detector, freshness::inputMovesAtOnce);
+        lone = new LoneSilence(context, tracker, detector, missing::hasPlainSenders);
         fencing = new Fencing(context, tracker, detector, lone, probation);
         admissions = new Admissions(context, tracker, fencing);
         resignation = new Resignation(context, tracker);
@@ -298,7 +299,9 @@ final class Controller {
         if (inFlight != null || !installed) return;
         List<Decision> decisions = new ArrayList<>(coordinator.outcome());
         if (decisions.isEmpty()) decisions.addAll(repairs());
-        if (decisions.isEmpty() && coordinator.takeEnd()) {
+        if (decisions.isEmpty() && !awaitsSpread() && coordinator.takeEnd()) {
+            context.dispatch().flush();
+            context.ports().links().flush();
             decisions.addAll(balancer.moves(coordinator.full()));
             if (decisions.isEmpty()) resignation.consider(false, true);
         }
@@ -314,6 +317,11 @@ final class Controller {
         if (decisions.stream().anyMatch(Decision.Disruptive.class::isInstance) && coordinator.interrupt())
             decisions.addFirst(new Decision.Abort());
         propose(decisions);
+    }
+
+    /** Planning moves can take a tenth of a second, and pooled reads would wait that long for the news that the commit has spread. */
+    private boolean awaitsSpread() {
+        return leases.reads().isAboutToReveal() && !coordinator.isTickDue();
     }
 
     private List<Decision> repairs() {

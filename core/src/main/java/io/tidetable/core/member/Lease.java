@@ -1,5 +1,6 @@
 package io.tidetable.core.member;
 
+import java.util.OptionalLong;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.Limits;
@@ -19,6 +20,7 @@ public final class Lease {
     private long closedTimestampNanos;
     private long freshNanos;
     private long directoryVersion;
+    private OptionalLong renewedNanos = OptionalLong.empty();
 
     public Lease(Context context) {
         this.context = context;
@@ -37,6 +39,7 @@ public final class Lease {
     }
 
     public void renew(Peer controller, ToMember.Lease lease) {
+        renewedNanos = OptionalLong.of(context.now());
         untilNanos = Math.max(untilNanos, lease.untilNanos());
         directoryVersion = Math.max(directoryVersion, lease.directoryVersion());
         spread.renewed(controller, lease);
@@ -94,6 +97,11 @@ public final class Lease {
     /** When a node loses its read lease, if its lease ends at that time. */
     public static long readLeaseUntil(long leaseEndNanos) {
         return leaseEndNanos - LENGTH.toNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.READ_LEASE_MILLIS);
+    }
+
+    /** For how long no controller has renewed it, or 0 if none ever has. The next controller holds that against the last. */
+    public long unrenewedNanos() {
+        return context.now() - renewedNanos.orElse(context.now());
     }
 
     /** Kept for the next controller, which tells by it whether its copy of the senders' directory is complete. */

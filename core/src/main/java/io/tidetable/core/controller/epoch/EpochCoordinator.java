@@ -421,6 +421,11 @@ public final class EpochCoordinator {
         return (phase == Phase.WAITING && quiet) || !state.layout().settled() || isOverdue();
     }
 
+    /** Whether the beat allows the next tick. */
+    public boolean isTickDue() {
+        return context.now() >= beat.earliestNanos() || freshness.mayCatchUp();
+    }
+
     /** Whether the epoch under way has taken over an interval. */
     public boolean isLate() {
         return phase != Phase.WAITING && context.now() - tickNanos > state.intervalNanos();

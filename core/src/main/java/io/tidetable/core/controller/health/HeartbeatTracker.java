@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The latest heartbeat of each member. It passes on to the {@link FailureDetector} what they show. */
 public final class HeartbeatTracker {
     /**
-     * An election follows the predecessor's silence, so this share of its allowance is taken to be used up. By default that is
+     * An election follows the predecessor's silence, so this share of its allowance is taken to be used up at least. By default that is
      * the 500 ms before which voters back no election. More would blame a pause that any other node may make.
      */
     private static final double PREDECESSOR_SILENCE = 5.0 / 7;
@@ -34,7 +34,8 @@ public final class HeartbeatTracker {
     private List<VoterCandidates.Candidate> candidates = List.of();
     private StalledLinks stalledLinks = StalledLinks.NONE;
 
-    public HeartbeatTracker(LeaderContext context, FailureDetector detector) {
+    /** @param unheardNanos for how long this node has not heard from the last controller */
+    public HeartbeatTracker(LeaderContext context, FailureDetector detector, long unheardNanos) {
         this.context = context;
         this.detector = detector;
         state = context.state();
@@ -42,7 +43,9 @@ public final class HeartbeatTracker {
         survivor = state.isMember(context.self());
         state.members().forEach(member -> inDoubt.add(member.peer()));
         long allowedNanos = context.tuning().suspectAfter().toNanos();
-        detector.note(state.controller(), HealthSignal.SILENCE, (long) (PREDECESSOR_SILENCE * allowedNanos));
+        // A predecessor that has used up its allowance is then fenced by the takeover's own record.
+        long silentNanos = Math.clamp(unheardNanos, (long) (PREDECESSOR_SILENCE * allowedNanos), allowedNanos);
+        if (!state.controller().equals(context.self())) detector.note(state.controller(), HealthSignal.SILENCE, silentNanos);
     }
 
     /** Call after each decision. */

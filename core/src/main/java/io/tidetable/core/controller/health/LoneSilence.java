@@ -33,7 +33,7 @@ public final class LoneSilence {
     private final ClusterState state;
     private final HeartbeatTracker tracker;
     private final FailureDetector detector;
-    private final Predicate<Peer> inputMovesAtOnce;
+    private final Predicate<Peer> hasPlainSenders;
 
     /** When each report came: by the silent node, and then by its watcher. */
     private final Map<Peer, Map<Peer, Long>> reports = new HashMap<>();
@@ -41,16 +41,16 @@ public final class LoneSilence {
     private int slowFailovers;
     private long restUntilNanos;
 
-    /** @param inputMovesAtOnce whether all input that goes through that member would turn up at others just after a fence */
+    /** @param hasPlainSenders whether that member has senders that would be slow to turn up at others */
     public LoneSilence(
             LeaderContext context,
             HeartbeatTracker tracker,
             FailureDetector detector,
-            Predicate<Peer> inputMovesAtOnce) {
+            Predicate<Peer> hasPlainSenders) {
         this.context = context;
         this.tracker = tracker;
         this.detector = detector;
-        this.inputMovesAtOnce = inputMovesAtOnce;
+        this.hasPlainSenders = hasPlainSenders;
         state = context.state();
         restUntilNanos = context.now();
     }
@@ -112,7 +112,7 @@ public final class LoneSilence {
                 && context.now() >= restUntilNanos
                 && !state.layout().recovering()
                 && bytesToLoad() <= MAX_LOAD_BYTES
-                && inputMovesAtOnce.test(member);
+                && !hasPlainSenders.test(member);
     }
 
     /** An estimate, which takes all partitions to be alike, and the standbys that are not built to be those of all owners alike. */

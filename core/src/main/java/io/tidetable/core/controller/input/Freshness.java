@@ -97,6 +97,11 @@ public final class Freshness {
         return input;
     }
 
+    /** Whether {@link #takeCatchUpTick} may soon call for a tick. */
+    public boolean mayCatchUp() {
+        return catchUpTicks > 0;
+    }
+
     /** Whether the next tick should come at once: the last epoch lacked input that a loss had held up, and that can be had now. */
     public boolean takeCatchUpTick() {
         if (catchUpTicks == 0 || !ended || !taken.isEmpty() || !missing.noneSince(context.now())) return false;
@@ -118,11 +123,6 @@ public final class Freshness {
     /** Whether the last epoch has ended, and some member has yet to say how old the input is that it lacks. */
     public boolean awaitsAnswers() {
         return !taken.isEmpty();
-    }
-
-    /** Whether reads would be fresh again just after that member's fence. Shares of outside input take longer to move than producers do. */
-    public boolean inputMovesAtOnce(Peer member) {
-        return allOfDeal(ToController.Outside.NO_DEAL) && !missing.hasPlainSenders(member);
     }
 
     public long directoryVersion() {

@@ -169,7 +169,7 @@ public final class MissingSenders {
     }
 
     /** Whether a sender without progress reports uses that member. After its loss, such a sender may be awaited for two intervals. */
-    boolean hasPlainSenders(Peer member) {
+    public boolean hasPlainSenders(Peer member) {
         return directory.all().stream()
                 .anyMatch(known -> !known.sender().reports() && known.members().contains(member));
     }

@@ -202,6 +202,11 @@ public final class ReadLeases {
         return revealNanos;
     }
 
+    /** Whether pools wait for the last commit to spread, which it is likely to do at any moment. */
+    public boolean isAboutToReveal() {
+        return nearlySpreadVersion < notableVersion && reveals.isJustAnnounced();
+    }
+
     /** Whether no node that has a witness gives rows as current by an earlier routing version. */
     public boolean routingHasSpread() {
         return nearlySpreadVersion >= reroutedVersion;

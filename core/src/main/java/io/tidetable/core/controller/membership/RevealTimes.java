@@ -28,7 +28,8 @@ final class RevealTimes {
     /** When one commit's epoch is revealed. It is put off while that commit is slow to spread, as when a node has paused. */
     final class Moment {
         private final long version = context.state().version();
-        private long atNanos = context.now();
+        private final long committedNanos = context.now();
+        private long atNanos = committedNanos;
         private boolean settled;
 
         /** Call once the commit has spread. Ports are then told the moment, so it must not move any more. */
@@ -81,6 +82,11 @@ final class RevealTimes {
         // The news that the epoch has spread takes the same way as the commit did.
         long delayNanos = heldUp || isNew ? longestDelayNanos() : 2 * spreadTimes.greatestNanos(context.now());
         newest.putOff(delayNanos, freshness.freshUntilNanos());
+    }
+
+    /** Whether the last commit has a moment, and was made no longer ago than a commit takes to spread without a fault. */
+    boolean isJustAnnounced() {
+        return newest.atNanos > newest.committedNanos && context.now() - newest.committedNanos < longestDelayNanos();
     }
 
     Moment newest() {
