@@ -1,20 +1,19 @@
 package io.tidetable.simulator;
 
-import io.tidetable.wire.AdminRequest;
-import io.tidetable.simulator.world.Watcher;
-import io.tidetable.core.metadata.decision.Proposal;
-import io.tidetable.core.metadata.decision.Decision;
-import java.util.ArrayList;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -192,34 +191,38 @@ class RevealTest extends AccountScript {
         }
     }
 
-    /** Planning holds a real controller's thread for a tenth of a second. */
+    /** Planning holds a real controller's thread for a tenth of a second. Here a node that has paused gets its places back. */
     @Test
     void noMoveIsPlannedWhileACommitSpreads() {
-        Server draining = world.servers.stream()
+        Server paused = world.servers.stream()
                 .filter(server -> !server.equals(leader()) && !server.equals(follower()))
-                .toList()
-                .getLast();
-        long[] busyUntil = {0};
-        List<Long> early = new ArrayList<>();
+                .filter(server -> !server.equals(owner(partition(OTHER))))
+                .findFirst()
+                .orElseThrow();
+        List<Long> sinceCommit = new ArrayList<>();
+        world.timeline.every(100 * MILLI, () -> ask(leader(), move(events++)));
+        world.timeline.runFor(2 * SECOND);
+        paused.setPaused(true);
+        within(2, () -> !state.nodes().fenced().isEmpty());
+        world.timeline.runFor(300 * MILLI);
         world.watch(new Watcher() {
+            private long committedAt;
+
             @Override
             public void committed(byte[] record) {
                 for (Decision decision : Proposal.CODEC.decode(record).decisions()) {
                     if (decision instanceof Decision.Commit) {
                         Objects.requireNonNull(follower().incarnation()).holdUp(30 * MILLI);
-                        busyUntil[0] = world.now() + 30 * MILLI;
-                    } else if (decision instanceof Decision.PrepareTransfer && world.now() < busyUntil[0])
-                        early.add(world.now());
+                        committedAt = world.now();
+                    } else if (decision instanceof Decision.Assign) sinceCommit.add(world.now() - committedAt);
                 }
             }
         });
-        world.timeline.every(100 * MILLI, () -> ask(leader(), move(events++)));
-        world.timeline.runFor(2 * SECOND);
 
-        ask(leader(), new AdminRequest.Drain(0, draining.name, true));
-        within(10, () -> owned(draining) == 0);
+        paused.setPaused(false);
+        within(10, () -> !sinceCommit.isEmpty());
 
-        assertThat(early).isEmpty();
+        assertThat(sinceCommit).allMatch(nanos -> nanos >= 30 * MILLI);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.member.Lease;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.admin.AdminService;
 import io.tidetable.core.controller.admin.Candidate;
@@ -26,6 +25,7 @@ import io.tidetable.core.controller.placement.DamagedCopies;
 import io.tidetable.core.controller.placement.PartitionCosts;
 import io.tidetable.core.controller.placement.Planner;
 import io.tidetable.core.controller.placement.UnloadedPartitions;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
@@ -302,7 +302,7 @@ final class Controller {
         if (decisions.isEmpty() && !awaitsSpread() && coordinator.takeEnd()) {
             context.dispatch().flush();
             context.ports().links().flush();
-            decisions.addAll(balancer.moves(coordinator.full()));
+            if (!freshness.isCatchingUp()) decisions.addAll(balancer.moves(coordinator.full()));
             if (decisions.isEmpty()) resignation.consider(false, true);
         }
         // Checkpoints ride with the next commit, and without one they are gathered, since each record costs every node.

@@ -40,8 +40,7 @@ public final class Leadership implements ControlLog.Listener {
 
     private void takeLead(ClusterState state) {
         following();
-        controller = new Controller(
-                new LeaderContext(config, ports, state), senders, probation, hiccups, lease);
+        controller = new Controller(new LeaderContext(config, ports, state), senders, probation, hiccups, lease);
         controller.start();
     }
 

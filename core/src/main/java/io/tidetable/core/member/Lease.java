@@ -1,10 +1,10 @@
 package io.tidetable.core.member;
 
-import java.util.OptionalLong;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.Limits;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** What the controller has promised this node, on this node's clock. */
@@ -39,7 +39,7 @@ public final class Lease {
     }
 
     public void renew(Peer controller, ToMember.Lease lease) {
-        renewedNanos = OptionalLong.of(context.now());
+        renewedNanos = OptionalLong.of(listenedNanos());
         untilNanos = Math.max(untilNanos, lease.untilNanos());
         directoryVersion = Math.max(directoryVersion, lease.directoryVersion());
         spread.renewed(controller, lease);
@@ -101,7 +101,12 @@ public final class Lease {
 
     /** For how long no controller has renewed it, or 0 if none ever has. The next controller holds that against the last. */
     public long unrenewedNanos() {
-        return context.now() - renewedNanos.orElse(context.now());
+        return listenedNanos() - renewedNanos.orElse(listenedNanos());
+    }
+
+    /** This node's own pauses say nothing of the controller. */
+    private long listenedNanos() {
+        return context.now() - context.host().delayedNanos();
     }
 
     /** Kept for the next controller, which tells by it whether its copy of the senders' directory is complete. */

@@ -423,7 +423,7 @@ public final class EpochCoordinator {
 
     /** Whether the beat allows the next tick. */
     public boolean isTickDue() {
-        return context.now() >= beat.earliestNanos() || freshness.mayCatchUp();
+        return context.now() >= beat.earliestNanos();
     }
 
     /** Whether the epoch under way has taken over an interval. */

@@ -45,7 +45,8 @@ public final class HeartbeatTracker {
         long allowedNanos = context.tuning().suspectAfter().toNanos();
         // A predecessor that has used up its allowance is then fenced by the takeover's own record.
         long silentNanos = Math.clamp(unheardNanos, (long) (PREDECESSOR_SILENCE * allowedNanos), allowedNanos);
-        if (!state.controller().equals(context.self())) detector.note(state.controller(), HealthSignal.SILENCE, silentNanos);
+        if (!state.controller().equals(context.self()))
+            detector.note(state.controller(), HealthSignal.SILENCE, silentNanos);
     }
 
     /** Call after each decision. */

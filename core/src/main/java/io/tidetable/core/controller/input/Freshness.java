@@ -97,9 +97,12 @@ public final class Freshness {
         return input;
     }
 
-    /** Whether {@link #takeCatchUpTick} may soon call for a tick. */
-    public boolean mayCatchUp() {
-        return catchUpTicks > 0;
+    /** Call as an epoch ends. Whether a loss has just used up the slack, so that a move of partitions would make reads stale. */
+    public boolean isCatchingUp() {
+        long intervalNanos = state.intervalNanos();
+        return catchUpTicks > 0
+                && context.now() - lostNanos < CATCH_UP_TICKS * intervalNanos
+                && context.now() - freshNanos > intervalNanos / 2;
     }
 
     /** Whether the next tick should come at once: the last epoch lacked input that a loss had held up, and that can be had now. */
