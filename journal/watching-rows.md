@@ -13,3 +13,8 @@
 - **Digests, not rows,** are kept between reads. A 64-bit hash was rejected, because users choose their rows' bytes, and a collision would hide a ban for good.
 - **Redis gets a blocking command with a tag.** `SUBSCRIBE` cannot resume, and state on a connection goes wrong when a pool changes connections between calls.
 - **Over HTTP, only the first read waits for the account's updates.** On a row that is updated all the time, each later one would lag by an epoch.
+
+## What to do next
+
+**Ten thousand watchers beside 1x have never been run.** `bench/watchers 10000 --scale 1 --warmup 50 --seconds 40` does it, and with 0 watchers it is the control.
+The script has run once to its end, with 1,000 watchers beside 0.005x, on five cold nodes that shared three cores with the load. No answer was wrong, but all reads were stale, and there was no control. See first whether watchers' reads starve the workers, which yield to them.
