@@ -17,6 +17,11 @@ A join is those same three stages on a table of its own, with nothing new in `co
 | How does an erasure know? | The catalog lists the joins' tables, and their entries start as waiting records do. | Without that, a kept impression would make the erased viewer's row again, ten minutes after `erase` had returned. |
 | Batch time? | Refused, with a message. | A deploy's checks of the input's fields exist only for stages in event time. Records without times can be given `context.timeMillis()` only in a stage, which has no watermark. |
 
+## A mistake
+
+A later stage in event time first went by the join's own watermark. A joined record with its impression's time was then late for it, but only if the watermark moved in small steps, so the tests passed. A model found that by chaining two joins.
+Such a stage now stays behind by the join's distance.
+
 ## Checks
 
 `JoinsTest` compares 12 random joins with a nested loop, on skewed events out of order, with many equal times. `JoinOnClusterTest` has a kill, a backup, a restore and an erasure.

@@ -144,6 +144,41 @@ class JoinsTest {
     }
 
     @Test
+    void joinedRecordsAreInTimeForASecondJoinAndAFoldInEventTime() {
+        Job chain = job -> {
+            Source lefts = job.source("lefts");
+            var id = lefts.key("id");
+            var at = lefts.integer("at");
+            var note = lefts.string("note");
+            var clock = lefts.eventTime(at, ofMillis(LATENESS_MILLIS)).waitForStreams(ZERO);
+            KeyedFlow right = timed(job.source("rights"));
+            KeyedFlow.Joiner mark = (l, r, to) -> {
+                to.set(id, l, id);
+                to.set(at, l.get(at));
+                to.set(note, l.get(note) + (r == null ? "-" : "+"));
+            };
+            var trails = job.table("trails");
+            var trail = trails.string("trail");
+            lefts.keyBy(id)
+                    .inEventTime(clock, at)
+                    .leftJoin("first", right, Within.after(ofSeconds(30)), lefts, mark)
+                    .keyBy(id)
+                    .inEventTime(clock, at)
+                    .leftJoin("second", right, MINUTE, lefts, mark)
+                    .keyBy(id)
+                    .inEventTime(clock, at)
+                    .fold("trail", trails, (record, row, _) -> row.set(trail, row.get(trail) + record.get(note)));
+        };
+        try (var job = new JobTester(chain)) {
+            send(send(send(job, "lefts", "k", 0, "a"), "lefts", "k", 10_000, "b"), "lefts", "k", 40_000, "c");
+            job.runEpoch().send("rights", Map.of("id", "k", "at", NOON + 65_000));
+            for (long millis = 65_000; millis < 200_000; millis += 5000) pass(job, millis);
+            assertThat(job.deadLetters()).isEmpty();
+            assertThat(job.row("trails", "k").getString("trail")).isEqualTo("a--b-+c++");
+        }
+    }
+
+    @Test
     void aKeptRecordHasEveryTypeOfField() {
         Job everyType = job -> {
             Source events = job.source("events");

@@ -8,6 +8,7 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Within;
 import io.tidetable.engine.join.JoinFolds;
 import io.tidetable.wire.Catalog;
+import java.util.List;
 
 /** Wires the table and the stages of one join into its job. */
 final class DeclaredJoin {
@@ -19,6 +20,7 @@ final class DeclaredJoin {
     private final String name;
     private final Input left;
     private final Input right;
+    private final Within within;
     private final JoinFolds folds;
 
     DeclaredJoin(
@@ -33,6 +35,7 @@ final class DeclaredJoin {
         this.name = name;
         this.left = left;
         this.right = right;
+        this.within = within;
         Table table = job.table(name);
         folds = new JoinFolds(table, left.time, right.time, within, joiner, emitsUnmatched);
         output = left.flow
@@ -49,6 +52,14 @@ final class DeclaredJoin {
             for (DeclaredTable table : job.all(DeclaredTable.class)) draft.joinTables.remove(table.name);
             for (DeclaredJoin join : job.timing.joins) draft.joinTables.add(join.name);
         });
+    }
+
+    /** A joined record may carry the time of either partner, and a lone one is emitted a millisecond after its distance. 0 for any other table. */
+    static long lagMillis(List<DeclaredJoin> joins, String table) {
+        return joins.stream()
+                .filter(join -> join.name.equals(table))
+                .mapToLong(join -> 1 + Math.max(join.within.before().toMillis(), join.within.after().toMillis()))
+                .sum();
     }
 
     void place(Planner planner) {

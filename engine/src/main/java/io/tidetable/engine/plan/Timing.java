@@ -103,6 +103,7 @@ public record Timing(
      * @param number its place among the job's, which is the same on every node
      * @param feeders the numbers of the earlier sequences whose records and timers can lead to a record for this one
      * @param upstreamClocks the clocks of the feeders, and of the sources whose events can lead to a record for this one
+     * @param lagMillis by how much the times of the records that it passes on may lie behind its own time, as a join's do
      * @param reachedTables the tables that its records and timers can write, also by way of later sequences
      */
     public record Sequence(
@@ -113,9 +114,10 @@ public record Timing(
             List<Timer> timers,
             List<Integer> feeders,
             List<Integer> upstreamClocks,
+            long lagMillis,
             List<Integer> reachedTables) {
         Sequence reaching(List<Integer> tables) {
-            return new Sequence(number, round, table, stages, timers, feeders, upstreamClocks, tables);
+            return new Sequence(number, round, table, stages, timers, feeders, upstreamClocks, lagMillis, tables);
         }
 
         /** The numbers of all clocks that it waits for. */

@@ -15,11 +15,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The event times in one epoch on one node. A source's clock is worked out by its owner in the first round. A stage's clock
  * is the slowest of the clocks that its records can come by, but no later than the earliest record or timer that an earlier
- * stage in event time has yet to pass on to it.
+ * stage in event time has yet to pass on to it. Behind a join, it lies back by the join's distance.
  * Both are told to every node in the shuffle that follows. Each takes an {@link Outbox} segment of its own, with one run in a
  * bucket that no partition has:
  *
@@ -90,10 +91,26 @@ public final class Watermarks {
 
     /** The time up to which a sequence may run in this epoch. */
     public long reached(Timing.Sequence sequence) {
+        return timeOf(sequence, now, owedNow);
+    }
+
+    private long timeOf(Timing.Sequence sequence, long[] clocks, AtomicLongArray owed) {
+        long time = arrived(sequence, clocks, owed);
+        for (Timing.Waiting stage : sequence.stages()) time = Math.min(time, clocks[stage.clock()]);
+        return time;
+    }
+
+    /** The time up to which the sources and earlier sequences that feed a sequence have given it all their records. */
+    private long arrived(Timing.Sequence sequence, long[] clocks, AtomicLongArray owed) {
         long time = Long.MAX_VALUE;
-        for (Timing.Waiting stage : sequence.stages()) time = Math.min(time, now[stage.clock()]);
-        for (int clock : sequence.upstreamClocks()) time = Math.min(time, now[clock]);
-        for (int feeder : sequence.feeders()) time = Math.min(time, owedNow.get(feeder));
+        for (int clock : sequence.upstreamClocks()) time = Math.min(time, clocks[clock]);
+        for (int number : sequence.feeders()) {
+            time = Math.min(time, owed.get(number));
+            Timing.Sequence feeder = sequences.get(number);
+            if (feeder.lagMillis() == 0) continue;
+            long handled = Math.min(owed.get(number), timeOf(feeder, clocks, owed));
+            time = Math.min(time, Math.max(feeder.lagMillis(), handled) - feeder.lagMillis());
+        }
         return time;
     }
 
@@ -171,9 +188,7 @@ public final class Watermarks {
                         .filter(stage -> stage.clock() == clock)
                         .forEach(stage -> awaitingStart.set(stage.number())));
         for (Timing.Sequence sequence : sequences) {
-            long owed =
-                    sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);
-            for (int clock : sequence.upstreamClocks()) owed = Math.min(owed, before[clock]);
+            long owed = arrived(sequence, before, owedBefore);
             for (Timing.Waiting stage : sequence.stages())
                 lateBefore[stage.number()] = Math.min(before[stage.clock()], owed);
         }
@@ -186,9 +201,11 @@ public final class Watermarks {
 
     /** A node that keeps up has nothing to tell, and so sends no more than its records. */
     private void announceDebt(int feeder) {
+        Timing.Sequence owing = sequences.get(feeder);
         boolean holdsBack = sequences.stream()
                 .filter(later -> later.feeders().contains(feeder))
-                .flatMap(later -> later.stages().stream())
+                .flatMap(later -> owing.lagMillis() == 0 ? Stream.of(later) : Stream.of(later, owing))
+                .flatMap(sequence -> sequence.stages().stream())
                 .anyMatch(stage ->
                         owedBefore.get(feeder) < before[stage.clock()] || owedNow.get(feeder) < now[stage.clock()]);
         if (holdsBack) announce(DEBTS, feeder, owedBefore.get(feeder), owedNow.get(feeder));
