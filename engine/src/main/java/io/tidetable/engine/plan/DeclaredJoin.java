@@ -58,7 +58,10 @@ final class DeclaredJoin {
     static long lagMillis(List<DeclaredJoin> joins, String table) {
         return joins.stream()
                 .filter(join -> join.name.equals(table))
-                .mapToLong(join -> 1 + Math.max(join.within.before().toMillis(), join.within.after().toMillis()))
+                .mapToLong(join -> 1
+                        + Math.max(
+                                join.within.before().toMillis(),
+                                join.within.after().toMillis()))
                 .sum();
     }
 

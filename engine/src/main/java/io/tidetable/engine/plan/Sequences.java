@@ -75,7 +75,8 @@ final class Sequences {
                     timersOf(place),
                     feeders,
                     upstreamClocks,
-                    DeclaredJoin.lagMillis(declared.joins, catalog.tables().get(place.table).name()),
+                    DeclaredJoin.lagMillis(
+                            declared.joins, catalog.tables().get(place.table).name()),
                     List.of());
             planned.add(sequence);
             reached.add(reachedFrom(sequence));

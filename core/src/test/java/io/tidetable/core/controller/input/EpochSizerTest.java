@@ -43,7 +43,8 @@ class EpochSizerTest {
         run(16, 0, MB, 20 * ENDLESS, 20 * ENDLESS);
 
         assertThat(epochMillis.subList(2, 5)).allMatch(millis -> millis >= 450 && millis <= 550);
-        assertThat(epochMillis.getLast()).isCloseTo(2000, withinPercentage(10));
+        assertThat(epochMillis.subList(5, 9)).isSorted().allMatch(millis -> millis >= 550 && millis <= 1100);
+        assertThat(epochMillis.subList(11, 16)).allMatch(millis -> millis >= 1800 && millis <= 2200);
     }
 
     @Test
@@ -62,7 +63,8 @@ class EpochSizerTest {
         sizer.interrupted();
         run(200, 0, 20 * ENDLESS);
 
-        assertThat(medianMillis()).isBetween(millis * 3L / 2, Math.max(2200, millis * 3L));
+        if (millis < 1000) assertThat(medianMillis()).isCloseTo(2000, withinPercentage(10));
+        else assertThat(medianMillis()).isBetween(millis * 3L / 2, millis * 3L);
     }
 
     @Test
