@@ -95,3 +95,16 @@ Now a step includes that move, and the node takes a quarter of a core for it whi
 ### What is left
 
 An idle node now [rehearses](rehearsal.md). A cluster that meets its load at once, as after a restart of all nodes, is as slow as before.
+
+### The options and other jobs
+
+`experiments/paired-engines` ran with the node's options, and without the limits and lists for inlining, side by side on two busy cores. The figures are ns an event, owner and standby together.
+
+| load | with the node's options | without |
+| --- | --- | --- |
+| Tidewater | 909, 723 | 1,100, 954 |
+| Tidewater with outputs | 1,565, 1,415 | 1,689, 1,563 |
+| `trending` | 2,152, 2,476 | 2,870, 2,594 |
+| `sessions`, in event time: median and range of six | 10,400; 8,300 to 17,400 | 10,100; 7,700 to 15,500 |
+
+So the options cost no other job more than the noise. `dev` does not use them, and does not rehearse. On two busy cores it served after 4.9 and 4.7 s, in 165 MB.

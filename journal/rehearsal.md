@@ -14,3 +14,27 @@ Five [cold nodes](cold-nodes.md) on eight cores have about 60 s of compiling bef
 | How hard does it push? | A step every 2 ms, unless all compiler threads are busy. | Without that pause, the made-up load took 1.8 of two cores, and left the optimising compiler 0.2. |
 
 The first version had epochs of 75 ms and 3,200 steps. It took 65 s on five nodes, and a third of that time went to the scratch nodes' protocol threads. With epochs of 250 ms and 2,000 steps it takes 24 s.
+
+## What it gains
+
+Five nodes shared eight cores of a virtual AMD EPYC, whose other cores were busy. They rehearsed, 1.3 million rows were loaded, and 1x began at once. The answers were not checked.
+
+| | one run |
+| --- | --- |
+| reads were stale | from the 2nd to the 5th second: 3.9 seconds' worth |
+| update p99 of the first six seconds, ms | 395, 354, 64, 61, 44, 22 |
+| the optimising compilers in the first 15 s | 15 s of processor time |
+
+So the target of 5 s is just met, **but only for a cluster that was idle for about 40 s.** [Earlier runs](cold-nodes.md#results) without a rehearsal, on another processor, were fresh after 12 and 13 s.
+
+The load generator is a JVM too, and this run's generator had been warmed by an earlier run in the same process. A cold one on four cores sent its requests over a second late for 6 to 12 s. The nodes then have less to do, and one such run showed no stale read at all. That is no result.
+
+## What it costs
+
+- The rehearsal takes about 35 s of processor time on each node.
+- The compiler has then seen two jobs, so it inlines less of the real one. `EngineBenchmark` ran twice on one core at once, in a JVM that had rehearsed and in one that had not. Owners took 551 ns an event against 541, and standbys 283 against 271. The least figures differed by 8 and 11%. Two trials on separate busy cores showed about 40% at the median, but 1% in one pair of least figures, so they mostly show the cores. A deploy presumably has the same effect, which was not measured.
+
+## What is left
+
+About 130 places in a node's compiled code meet a new branch or class in the first 20 s of the real job, and are compiled again. The engine makes a codec for each shape of record, so those of the real job are always new, as are its folds.
+A rehearsal has no TLS, Kafka, timers, windows or outputs.

@@ -36,4 +36,5 @@ A post waited for the read before it, and that read for the commit of the post b
 
 Posts with updates between them take an epoch each, and so does each stretch of 128 requests. An epoch applies its updates before its events, so sharing one would put the update ahead of the post before it.
 Posts of about 1 MiB or more fill the limit, and those behind them count only once they have been read. The same holds while other connections hold the node's 8 MiB, and for a connection's first post if it is behind another request that has not started.
+No way was found to end the first case and keep the promise that a connection's writes take effect in their order.
 The script is [bugs/core-interleaved-posts-lag](../../bugs/core-interleaved-posts-lag/run).

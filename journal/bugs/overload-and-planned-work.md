@@ -12,3 +12,5 @@ Moves do not slow down when reads turn stale, which is the next thing to try. A 
 While epochs are late, a round starts only a few moves. A drain on an overloaded cluster therefore takes up to 24 times as many rounds. `WorkBesideLateEpochsTest` shows both rules. Compiling and pinned versions still cost epochs time.
 
 **Tests:** [bugs/planned-work-makes-reads-stale](../../bugs/planned-work-makes-reads-stale/run) and [bugs/overload-passes-over-healthy-nodes](../../bugs/overload-passes-over-healthy-nodes/run), which are expected to fail. The second needs luck.
+
+**The second script cannot confirm the cure.** On two cores it fenced nobody in five runs. It also fenced nobody in two runs of a build without the allowances for an overload. A script that fails without those allowances is needed first.
