@@ -28,6 +28,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -72,7 +73,8 @@ final class ScratchCluster implements Rehearsal.Stage {
 
     @Override
     public ClientOptions open(Path folder) throws IOException {
-        while (ports.size() < NODES.size()) ports.add(Acceptor.open(new InetSocketAddress(LOOPBACK, 0), trust, 1));
+        while (ports.size() < NODES.size())
+            ports.add(Acceptor.open(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0), trust, 1));
         for (int i = 0; i < NODES.size(); i++) {
             ServerConfig config = config(i, folder);
             logs.add(new ScratchLog(config.id(), NODES));

@@ -26,7 +26,7 @@ class StandbyOfALargeEpochTest extends SmallEpochs {
         within(100, () -> !answers.isEmpty());
         restartAll();
         world.timeline.runFor(5 * SECOND);
-        long partitionBytes = rowBytes().sum() / (2 * state.partitions());
+        long partitionBytes = rowBytes().sum() / (2L * state.partitions());
         long limit = partitionBytes * 18 / 10;
 
         world.servers.forEach(server -> server.handicaps.mostRowBytes = limit);

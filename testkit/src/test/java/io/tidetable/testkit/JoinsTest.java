@@ -106,7 +106,7 @@ class JoinsTest {
     void theJoinedRecordsEqualANestedLoopsOnSkewedEventsOutOfOrder() {
         for (int seed = 0; seed < 12; seed++) {
             var random = new Random(seed);
-            var within = new Within(ofMillis(random.nextInt(3) * 15), ofMillis(random.nextInt(3) * 10));
+            var within = new Within(ofMillis(random.nextInt(3) * 15L), ofMillis(random.nextInt(3) * 10L));
             boolean keepsUnmatched = seed % 3 > 0;
             List<Event> events = IntStream.range(0, 400)
                     .mapToObj(n -> new Event(

@@ -98,7 +98,7 @@ final class EngineSample implements Workers {
             batch.set(schema.field("viewer"), "viewer" + play % 50);
             batch.set(schema.field("video"), "video" + play % 7);
             batch.set(schema.field("millis"), 37L * play * epoch);
-            batch.set(schema.field("ts"), 10_000L * epoch + 40 * play);
+            batch.set(schema.field("ts"), 10_000L * epoch + 40L * play);
             batch.set(schema.field("note"), "wide ".repeat(play % 50 * 4));
             batch.endEvent();
         }

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GoldenFormatsTest {
     private static final List<Class<?>> TYPES = RecordShapes.encodedTypes();
 
+    @SuppressWarnings("InlineFormatString") // It would bury the test.
     private static final String ADVICE = """
             Release %1$s has frozen format %2$s, and this build has changed it.
 

@@ -137,7 +137,7 @@ public final class Dispatch {
         if (waiting.isEmpty()) return;
         Mail.Route route = route(deputiesOf(row));
         List<Mail.Item> items = new ArrayList<>();
-        Map<FromController, Integer> places = new IdentityHashMap<>();
+        var places = new IdentityHashMap<FromController, Integer>();
         List<Mail.Addressee> addressees = new ArrayList<>();
         for (Downlink line : waiting) {
             long first = line.sent;

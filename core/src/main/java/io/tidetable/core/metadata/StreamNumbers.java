@@ -37,6 +37,6 @@ final class StreamNumbers {
 
     /** From other bits than those by which a shard places its entries. */
     private static int shard(StreamId stream) {
-        return stream.hashCode() * 0x9e3779b9 >>> (Integer.SIZE - SHARD_BITS);
+        return (stream.hashCode() * 0x9e3779b9) >>> (Integer.SIZE - SHARD_BITS);
     }
 }

@@ -113,9 +113,9 @@ final class KeptRecords {
         row.set(droppedBytes, 0);
     }
 
-    private void link(RowEditor row, int place, int next) {
-        byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(next).array();
-        Memory.write(bytes, 0, row.edit(records, place - 1 + KeptEntry.NEXT, bytes.length, next), bytes.length);
+    private void link(RowEditor row, int earlier, int later) {
+        byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(later).array();
+        Memory.write(bytes, 0, row.edit(records, earlier - 1 + KeptEntry.NEXT, bytes.length, later), bytes.length);
     }
 
     private static byte[] linked(byte[] entry, int next) {

@@ -40,7 +40,7 @@ class MemoryPlanTest {
         var plan = new MemoryPlan(limit);
 
         assertThat(plan.inputStopBytes() + plan.keyBytes() + 2 * Tuning.shuffleBytes(plan.epochBytes()))
-                .isLessThan(limit);
+                .isLessThan((double) limit);
     }
 
     @ParameterizedTest

@@ -62,7 +62,7 @@ class ListedFilesTest {
         byte[] whole = rig.disk.contents().get(FIRST);
         for (int fromEnd = 1; fromEnd < 700; fromEnd += 3) {
             byte[] damaged = whole.clone();
-            damaged[damaged.length - fromEnd] ^= (byte) fromEnd | 1;
+            damaged[damaged.length - fromEnd] ^= (byte) (fromEnd | 1);
             rig.reopenAfter(files -> files.put(FIRST, damaged));
 
             assertThat(rig.read(rig.held(1))).hasSize(CHUNKS);
