@@ -17,7 +17,7 @@ On `c52a7ee6`, 71 of the 72 mutants were caught. `replay-one-section-of-a-round`
 
 ## Full runs
 
-The first six runs in [Performance](../docs/performance.md#results) used the code of `c6d796e2`, and the last six that of `c52a7ee6`. The fixes above came later.
+The first six runs in [the list](earlier-runs-of-the-main-job.md) used the code of `c6d796e2`, and the last six that of `c52a7ee6`. The fixes above came later.
 Four of the six standard runs had their first slow or stale second at second 0, and a fifth at second 1. So the end of the warm-up is a suspect, and was not traced.
 
 Before those, `910fe9ae` ran at 1.5x with `--warmup 90 --seconds 180`, in turn with 0.6.0 at 0.75x with `--warmup 40 --seconds 15`. The short warm-up is hard on 0.6.0, whose compilers still took 0.4 cores.

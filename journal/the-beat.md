@@ -30,7 +30,7 @@ Two things are still counted in epochs, and so last half as long under load: a l
 
 ## What it costs at 2x
 
-In [the comparison at 2x](../docs/performance.md#twice-the-load), the two quiet runs of `993bf0c2` made 3.2 epochs a second, and their workers took 3.3 and 3.5 cores. The one quiet run of `cfb39775` made 1.8, and its workers took 2.6.
+In [the comparison at 2x](earlier-runs-of-the-main-job.md#twice-the-load), the two quiet runs of `993bf0c2` made 3.2 epochs a second, and their workers took 3.3 and 3.5 cores. The one quiet run of `cfb39775` made 1.8, and its workers took 2.6.
 That difference includes the [limits on inlining](cold-nodes.md#inlining), and the gain of standbys that fold in place. The beat spends whatever is idle, so all runs ended near 7.7 cores. The work for each partition and epoch is therefore the next thing to cut. Exact batches were not measured on that build.
 
 ## Update p99 after a minute
@@ -41,4 +41,4 @@ Earlier runs at 2x showed update p99 rising about 70 s into the load. In the thr
 | --- | --- |
 | The first request ids expire at 60 s, and the code for updates is compiled again. | Wrong, at 0.1x: one node's log of deoptimisations had none in that code from 40 to 100 s. |
 | Checkpoints reach their full pace. | The disk's writes climbed from 200 to 330 MB/s over that minute, but were highest once the p99 was low. |
-| Lineage files are first reused, so their syncs no longer allocate blocks. | Not tested. Trace the journal's syncs by the second next. |
+| Lineage files are first reused, so their syncs no longer allocate blocks. | Hardly. [A later trace](where-the-time-goes-on-eight-cores.md#an-update) found late standbys and spells of a slow disk. |

@@ -56,7 +56,7 @@ These are means in ms at 1.9x, with epochs on time. The slowest are those betwee
 | back in the client | 0.4 | 0.8 |
 
 The longest wait of the slowest was a sync for 77%, a task of some protocol thread for 9%, a pause of a JVM for 3%, a client loop for 3% and the client for 2%. [The slow syncs came in spells](checkpoints-that-give-way.md).
-A protocol thread spent 0.75 to 0.95 s in a run queue for each second on a core, mostly behind its own node's client loop.
+A protocol thread spent 0.6 to 0.8 s in a run queue for each second on a core. It shares that core with its node's client loop.
 
 An earlier guess was that syncs are slow until lineage files are reused. In quick seconds a write that grows its file took 0.3 ms against 0.2, and the journal's sync p99 was 1.8 to 2.1 ms whether all or half of the bulk writes grew their files.
 
@@ -72,10 +72,10 @@ An earlier comparison had shown that state without its cause. Some of its runs h
 | `3aef5081` | 49, 0, 60 | 48, 21, 62 |
 | `cfb39775` | 60, 60, 49 | 128, 412, 28 |
 
-## Tying workers to cores
+## Tying workers to cores, which was taken out again
 
 Five of the eight cores serve requests, and each of those has a third of its time left. Linux crowded the ten workers on the other three cores, and [the mover](stranded-workers.md) spent 0.10 to 0.14 cores on spreading them again.
-Now one worker of each node is tied to the node's own core, and the mover looks every 12 ms. The two ways took turns in one cluster.
+A trial tied one worker of each node to the node's own core, and the other to the three unclaimed cores. The mover then looked every 12 ms. The two ways took turns in one cluster.
 
 | load | median epoch in ms, not tied | tied | idle cores, not tied | tied |
 | --- | --- | --- | --- | --- |
@@ -85,7 +85,9 @@ Now one worker of each node is tied to the node's own core, and the mover looks 
 | bot, 2x, crowded host | 997 | 791 | 0.32 | 0.19 |
 
 Two figures in a cell are two variants that turned out to be the same, so they show the noise. The first two rows had no mover when tied. Update p99 was higher when tied in three of the four runs, by up to two times. Each of those had a slow disk or stolen cores in its turns, so we cannot say whether tying is a cause.
-A hot key's thread now works beside both workers. It used to replace one, which could leave the node's other partitions to the tied worker alone.
+Then [the full runs](../docs/performance.md#twice-the-load) had single seconds with an update p99 of 100 to 200 ms, and one stall of 2 s. Those runs had no trace.
+Our guess is that a pause of the JVM waits for the worker on the unclaimed cores, which can no longer move to its node's own core when that falls idle. The longest pause was 279 ms in the bot's run above, against 27 in quiet runs before tying.
+So tying is only [a patch](../experiments/eight-cores). Nothing has shown that taking it out ends those stalls.
 
 ## Also tried
 
@@ -98,3 +100,18 @@ Each variant had 12 s in one cluster at 1.9x. A difference under 0.1 cores is no
 | reads held for 6 ms | 0.07 | read p99 8.5 ms, from 7.8 | Not taken |
 | a client loop's turns 1.5 ms apart | 0.1, and perhaps 0.1 of the workers | 0.5 ms on both | The best of these. It could apply only while the cores are full. |
 | Reno in place of BBR, in a run of its own | none | | |
+
+## What stands in the way
+
+**2x is missed on all three loads, because the cores are full.** The full runs took 7.7 to 7.8 cores, and their epochs 380 to 400 ms where reads turn stale at about 490. So any disturbance starts a backlog, which then takes tens of seconds to work off.
+The profile is flat. Outside the kernel's sends, which take 0.75 cores of the client loops, its largest entry is the workers' fetching of rows, at about 0.35. Holding 2x on this processor needs about one core less, and 2.5x about two.
+
+The host is the second limit. In six of fifteen runs of the trace and one of the six full runs it withheld the cores for 20 to 660 s in sum, and nothing held then. Read the stolen time before you believe a run.
+
+What to do next, in this order:
+
+1. Trace full runs of 180 s on a quiet machine, and find the stall of 2 s. Compare the JVM's pauses with and without tied workers. A second worker that may also use its node's own core may keep the gain without the pauses.
+2. Time the new pace of checkpoints by itself, with the switch `give`. Only stopping them altogether was timed, since both runs that were meant for it had a crowded host.
+3. Lengthen a client loop's turns while the cores are full, for 0.1 to 0.2 cores.
+4. Keep the links' large buffers. Netty frees and maps its chunks in each epoch, and the page faults take 0.05 cores.
+5. Cut the 0.26 cores that each epoch a second costs. That needs a group of partitions to share its rows' bookkeeping and its lineage, which is a new format. [An earlier bound](roofline.md#bounds) put the engine's part lower.

@@ -156,9 +156,7 @@ final class RunningEpoch implements EpochRun {
         fetched = List.of();
         timers.watermarks.hear(inbox);
         Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
-        // A hot key's slice has a thread of its own, beside all the workers.
-        boolean dominated = workers.count() > 1 && slices.size() > 1 && Slices.firstDominates(slices);
-        int count = Math.min(workers.count() + (dominated ? 1 : 0), slices.size());
+        int count = Math.min(workers.count(), slices.size());
         Queue<WorkerOutput> outputs = new ConcurrentLinkedQueue<>();
         AtomicInteger working = new AtomicInteger(count);
         Function<Queue<Slices.Slice>, List<byte[]>> task = share -> {
@@ -178,7 +176,7 @@ final class RunningEpoch implements EpochRun {
             else if (budget.overflowed()) then.accept(List.of());
             else then.accept(timers.watermarks.addTo(round, joined));
         };
-        if (dominated) {
+        if (count > 1 && Slices.firstDominates(slices)) {
             Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
             workers.runLongest(() -> task.apply(longest), collect);
             count--;

@@ -9,11 +9,6 @@ public interface CoreSharing {
         return false;
     }
 
-    /** Whether each core that is kept for requests has a worker of its own. */
-    default boolean workersAreTied() {
-        return false;
-    }
-
     /** Whether the calling thread is on one of the cores that the node keeps for its requests. */
     default boolean onRequestCore() {
         return false;

@@ -55,7 +55,6 @@ public final class FreeTime implements CoreSharing, AutoCloseable {
     private volatile boolean batchesNeedTheCores;
     private volatile Future<?> rehearsal = CompletableFuture.completedFuture(null);
     private volatile List<Integer> keptForRequests = List.of();
-    private volatile boolean workersAreTied;
 
     /**
      * @param sharing how many nodes share the machine
@@ -101,11 +100,6 @@ public final class FreeTime implements CoreSharing, AutoCloseable {
     }
 
     @Override
-    public boolean workersAreTied() {
-        return workersAreTied;
-    }
-
-    @Override
     public void close() {
         closed.countDown();
     }
@@ -145,6 +139,5 @@ public final class FreeTime implements CoreSharing, AutoCloseable {
         compiler.review(use.workers());
         placement.place(crowded || contested ? ThreadPlacement.Use.NONE : use);
         keptForRequests = placement.requestCores();
-        workersAreTied = placement.tiesWorkers();
     }
 }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -21,7 +20,6 @@ final class ThreadPlacement {
 
     private static final Pattern WORKER = Pattern.compile("(worker|relief)-.*");
 
-    private static final Pattern NUMBERED_WORKER = Pattern.compile("worker-(\\d+)");
     /** This thread runs for about a millisecond at a time. With a short slice it does not wait for a compiler's long one to end. */
     private static final Pattern BRIEF_QUERIES = Pattern.compile("query-.*");
 
@@ -46,9 +44,6 @@ final class ThreadPlacement {
      */
     private static final double MIN_UNCLAIMED = 1.0 / 3;
 
-    /** A worker that is tied to the cores of requests needs this share of them, or its round would wait for it. */
-    private static final double MIN_LEFT_FOR_A_WORKER = 0.2;
-
     private static final Duration REQUEST_SLICE = Duration.ofMillis(1);
 
     /** A sync starts and ends with a few microseconds of work, which go before other requests' work. */
@@ -59,9 +54,6 @@ final class ThreadPlacement {
         final boolean isClientLoop;
         final boolean startsProcesses;
         final boolean isWorker;
-        /** From 1 on for the workers that yield, and 0 for any other thread. */
-        final int workerNumber;
-
         List<Integer> cores = List.of();
         long processorNanos;
 
@@ -70,8 +62,6 @@ final class ThreadPlacement {
             servesRequests = REQUEST_THREAD.matcher(name).matches();
             isClientLoop = CLIENT_LOOP.matcher(name).matches();
             isWorker = WORKER.matcher(name).matches();
-            Matcher numbered = NUMBERED_WORKER.matcher(name);
-            workerNumber = numbered.matches() ? Integer.parseInt(numbered.group(1)) : 0;
             startsProcesses = STARTS_PROCESSES.matcher(name).matches();
             if (servesRequests || BRIEF_QUERIES.matcher(name).matches())
                 Scheduler.schedule(
@@ -88,7 +78,6 @@ final class ThreadPlacement {
     private final Map<SystemThread, Placed> threads = new HashMap<>();
     private boolean everPlaced;
     private Plan plan = Plan.NONE;
-    private boolean tiesWorkers;
 
     /**
      * @param cores how many cores the node keeps for its requests
@@ -140,24 +129,6 @@ final class ThreadPlacement {
         return (plan.loopsOnly ? use.clientLoops : use.requests) / Math.max(1, plan.cores);
     }
 
-    /**
-     * Whether each of the node's own cores is to have one worker, and the other workers the unclaimed cores. Where most cores are
-     * claimed, what the requests leave is much of the workers' time, and Linux would crowd the workers on the few other cores.
-     *
-     * @param unclaimedShare the share of all cores that no node has claimed
-     */
-    static boolean tiesWorkers(Use use, Plan plan, long workers, double unclaimedShare) {
-        return !plan.loopsOnly
-                && use.requests < (1 - MIN_LEFT_FOR_A_WORKER) * plan.cores
-                && workers > plan.cores
-                && unclaimedShare >= MIN_UNCLAIMED
-                && unclaimedShare < 0.5;
-    }
-
-    boolean tiesWorkers() {
-        return tiesWorkers;
-    }
-
     List<Integer> requestCores() {
         return claims.own();
     }
@@ -174,17 +145,11 @@ final class ThreadPlacement {
         List<Integer> unclaimed =
                 open.stream().filter(core -> !own.contains(core)).toList();
         boolean roomy = unclaimed.size() >= MIN_UNCLAIMED * allowed.size();
-        long workers = threads.values().stream()
-                .filter(placed -> placed.workerNumber > 0)
-                .count();
-        tiesWorkers = tiesWorkers(use, plan, workers, (double) unclaimed.size() / allowed.size());
         threads.forEach((thread, placed) -> {
             List<Integer> cores;
             if (own.isEmpty() || placed.startsProcesses) cores = allowed;
             else if (plan.loopsOnly ? placed.isClientLoop : placed.servesRequests) cores = own;
             else if (!roomy) cores = allowed;
-            else if (tiesWorkers && placed.workerNumber > 0)
-                cores = placed.workerNumber <= own.size() ? own : unclaimed;
             else cores = placed.isWorker ? open : unclaimed;
             if (!cores.equals(placed.cores)) Scheduler.confine(thread.id(), cores);
             placed.cores = cores;

@@ -19,9 +19,6 @@ import java.util.function.LongSupplier;
 final class WorkerMover {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    /** Workers that {@link ThreadPlacement} has tied to cores leave none idle, so only a long wait is worth a move. */
-    private static final long TIED_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
-
     private static final long UNSEEN = -1;
 
     private static final class Worker {
@@ -40,15 +37,10 @@ final class WorkerMover {
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final Thread thread = Thread.ofPlatform().name("mover").daemon().unstarted(this::watch);
     private volatile boolean resting;
-    private volatile BooleanSupplier tied = () -> false;
 
     /** The caller starts the thread, and interrupts it in the end. */
     Thread thread() {
         return thread;
-    }
-
-    void slowDownWhile(BooleanSupplier workersAreTied) {
-        tied = workersAreTied;
     }
 
     void addThisThread(BooleanSupplier hasWork) {
@@ -79,7 +71,7 @@ final class WorkerMover {
     private void watch() {
         while (!thread.isInterrupted()) {
             moveStranded();
-            LockSupport.parkNanos(tied.getAsBoolean() ? TIED_PERIOD_NANOS : PERIOD_NANOS);
+            LockSupport.parkNanos(PERIOD_NANOS);
             resting = true;
             if (!anyHasWork()) LockSupport.park();
             resting = false;

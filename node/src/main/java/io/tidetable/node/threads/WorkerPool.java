@@ -72,7 +72,6 @@ public final class WorkerPool implements Workers {
         hire("hot-key-", 1, WorkerPriority.NORMAL, forLongest, longest::poll);
         hire("query-", 1, WorkerPriority.NORMAL, forBrief, brief::poll);
         hire("spill-", DISK_THREADS, WorkerPriority.NORMAL, forDisk, onDisk::poll);
-        mover.slowDownWhile(cores::workersAreTied);
         threads.add(mover.thread());
         threads.forEach(Thread::start);
     }

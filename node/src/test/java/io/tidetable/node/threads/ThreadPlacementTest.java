@@ -59,21 +59,6 @@ class ThreadPlacementTest {
     }
 
     @Test
-    void workersAreTiedOnlyWhereMostCoresAreClaimedAndEachWorkerGetsTime() {
-        Plan one = new Plan(1, false);
-        Use usual = new Use(0.65, 0.4, 0.7);
-        assertThat(ThreadPlacement.tiesWorkers(usual, one, 2, 3.0 / 8)).isTrue();
-        assertThat(ThreadPlacement.tiesWorkers(usual, one, 4, 3.0 / 4)).isFalse();
-        assertThat(ThreadPlacement.tiesWorkers(usual, one, 2, 1.0 / 6)).isFalse();
-        assertThat(ThreadPlacement.tiesWorkers(usual, one, 1, 3.0 / 8)).isFalse();
-        assertThat(ThreadPlacement.tiesWorkers(usual, new Plan(1, true), 2, 3.0 / 8))
-                .isFalse();
-        assertThat(ThreadPlacement.tiesWorkers(new Use(0.85, 0.5, 0.7), one, 2, 3.0 / 8))
-                .isFalse();
-        assertThat(ThreadPlacement.tiesWorkers(Use.NONE, Plan.NONE, 2, 3.0 / 8)).isFalse();
-    }
-
-    @Test
     void nodesClaimDifferentCoresAndAllOrNone() throws IOException {
         try (CoreClaims first = new CoreClaims(folder.resolve("claims"), CORES);
                 CoreClaims second = new CoreClaims(folder.resolve("claims"), CORES)) {
