@@ -128,6 +128,8 @@ Each page records one decision or check: the problem, the options with their num
 - [300 and 1,000 machines](scale.md). What gives way at 300 and 1,000 simulated machines.
 - [Small blocks over a grid](grid.md). Small blocks travel over a grid of relays.
 - [The controller's packets between a tick and a commit](relayed-orders.md). Fewer packets at the controller.
+- [Deputies](deputies.md). A thousand simulated nodes, relays before the opening, and where their time goes.
+- [Idle streams and a controller's death](idle-streams.md). Takeovers with 800,000 streams.
 - [The fleet run](fleet.md). The first runs on 100 virtual machines, and what they changed.
 - [The first design on a fleet](fleet-first-design.md). Their figures.
 - [The fleet's figures before 0.7.0](fleet-of-0.5.md). Eighty-two servers at 0.3x.

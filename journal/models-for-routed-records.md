@@ -39,6 +39,21 @@ Each is one run, counted from the sockets on a busy machine. The last two are th
 By arithmetic they have 15 bytes of shuffles and 30 of lineage and updates, which leaves about 30 for checkpoints. Those are paced by the time that a replay would take, so a slower machine writes more of them.
 Half as many checkpoints would about meet the aim, and double the lineage that a restart replays.
 
+### Counted by kind
+
+We later counted the messages of five servers, with 10 million viewers at 1.5x and all updates, in eight spans of 10 s. They took 75 to 83 bytes an event, without TLS and TCP.
+
+| for each event | bytes | what could go, by arithmetic |
+| --- | --- | --- |
+| routed events | 14.1 | |
+| partial results | 6.9 | 3, with models |
+| the update log | 4.6 | |
+| lineage's two copies, with the updates again | 30.8 | 5, if digits were stored as numbers and zeros left out. That needs a new stored form. |
+| checkpoints' two copies | 19 to 26 | Nothing by encoding, since 128 of a row's 159 bytes are random floats. Half, with `replay-debt = 16s`. |
+
+So no encoding reaches 60: all of these together leave about 70, and none was built. It takes fewer checkpoints too, and thus a longer restart of all.
+Their share falls as the rows spread over more servers, since each may owe 8 s of replay. [Thirty servers](where-the-time-goes.md) sent 59 bytes an event.
+
 ## Wrong guesses
 
 - That smaller blocks would make the engine faster. What the sort and the gathering save, the writing costs. The gain is in the links, and on the heap.

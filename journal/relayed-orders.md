@@ -1,5 +1,7 @@
 # The controller's packets between a tick and a commit
 
+[Deputies](deputies.md) have since replaced the relays of this page.
+
 ## The problem
 
 In the simulator, with 75 µs a packet, 1,000 streams and the updates of 1x, 300 nodes took 237 ms from tick to commit. The target was 150.
