@@ -80,6 +80,10 @@ Each unsafe form has a script, and a mutant that was seen to fail there.
 
 Both mutants of the relay survived a random workload, and needed scripts of their own. Two others survived once voters' leases went alone, since their scripts had picked a voter.
 
+We also ran 141 older scripts with `-DscriptDeputiesAbove=3`. One lost its precondition. In `FencingTest.whileAllHaveTooMuchWorkOneThatCollectsGarbageIsNotFenced` the paused node was fenced, which six other seeds did not repeat. We did not find out why.
+
+On 68 busy two-core servers, one run each, an epoch took 727 ms with deputies and 893 without. But the medians were 725 and 825, and that fleet [missed its target](where-the-time-goes.md) either way.
+
 ## Packets a second: missed
 
 With the quicker [beat](the-beat.md), a node among 90 sends 465 packets a second, where the last release allowed 300. With exact batches it sends 263, and `ScaleTest` holds that to the old limit.
@@ -95,6 +99,6 @@ Under the updates of 1x, the same node sends 2,200 packets a second, so the grid
 
 ## What to do next
 
-- Time `deputies-above = 100` against the default on 68 real servers, and early relays against none.
+- Time early relays against none on real servers.
 - Every node still follows every stream's offset. With 1,000 busy streams that is 20 kB in each opening, and 127 kB in each commit's record.
 - `Balancer.moves` and the detector's sorts in each poll are what is left of the controller's own time.
