@@ -33,6 +33,8 @@ So a node is busy with packets for about half of the epoch, and waits at barrier
 
 A death just after a commit costs 249 ms, which is the beat. The controller's death took 226 ms, with 20 streams. These are single runs. A paused node's links wake after a random time, as TCP's do.
 
+Once we cut the controller of 500 nodes off for 450 ms, so that all members were overdue. Nobody was fenced. Epochs took about 73 ms for 3 s, while a hundred members were bypassed, and 52 after that. No test covers that limit.
+
 ## The design
 
 The layer has the contract of a link: one takeover's messages arrive once and in order. So no rule of the protocol changed. A lease still follows the decisions before it (R16), and needs no version of its own.
@@ -82,7 +84,7 @@ Both mutants of the relay survived a random workload, and needed scripts of thei
 
 We also ran 141 older scripts with `-DscriptDeputiesAbove=3`. One lost its precondition. In `FencingTest.whileAllHaveTooMuchWorkOneThatCollectsGarbageIsNotFenced` the paused node was fenced, which six other seeds did not repeat. We did not find out why.
 
-On 68 busy two-core servers, one run each, an epoch took 727 ms with deputies and 893 without. But the medians were 725 and 825, and that fleet [missed its target](where-the-time-goes.md) either way.
+On 68 busy two-core servers, one run each, the median epoch took 725 ms with deputies and 825 without. The build before deputies and early relays took 754. So no gain is shown there, and that fleet [missed its target](where-the-time-goes.md) either way.
 
 ## Packets a second: missed
 

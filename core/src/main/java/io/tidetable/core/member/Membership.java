@@ -137,7 +137,9 @@ public final class Membership {
         invited(new ToMember.Invite(state.version(), state.controller().address()));
 
         askedForState = null;
-        arriving.keySet().removeIf(image -> image.version <= state.version() || state.nodes().wasRemoved(image.sender));
+        arriving.keySet()
+                .removeIf(image ->
+                        image.version <= state.version() || state.nodes().wasRemoved(image.sender));
         ClusterIdStore mark = context.ports().mark();
         if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {
             context.host().halt(foreignDisk(mark.cluster(), state.cluster()));
