@@ -69,3 +69,7 @@ Nothing is full at 30 million but the slowest server of each step. The last run 
 ## 200 GB of wide rows
 
 **The question:** do 64 servers carry 1x's events on 200 GB of rows, through a death, its repair and a restart of all? One machine has neither the memory nor the disk.
+
+## All of 1x on 68 two-core servers
+
+**The question:** is all of 1x now under 0.5% stale on the fleet of docs/fleet.md, through a death? [The last such fleet](fleet-of-0.7.md) says why no smaller one can tell.
