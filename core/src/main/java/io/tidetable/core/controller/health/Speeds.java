@@ -13,7 +13,8 @@ import java.util.stream.DoubleStream;
  * by their speeds.
  *
  * <p>Speeds are measured in every epoch. But a round of moves costs an epoch's routing, so the balancer gets new figures only when
- * sharing the work by them would have shortened epochs for some time. It then levels all owners at once. See
+ * sharing the work by them would have saved more time than a round's price. It then levels all owners at once. The price doubles with
+ * each round, so speeds that only waver are not chased. See
  * journal/work-by-speed.md.
  */
 public final class Speeds {
@@ -27,6 +28,9 @@ public final class Speeds {
 
     /** They must have been worth it for so many check periods. Two periods in which they were not make up for one. */
     private static final int WORTH_CHECK_PERIODS = 3;
+
+    /** The price of a round starts at an interval. Each doubling is undone after so many check periods. */
+    private static final int PRICE_CHECK_PERIODS = 30;
 
     /** A measured speed is a mean over about so many. */
     private static final int MEAN_CHECK_PERIODS = 2;
@@ -56,6 +60,11 @@ public final class Speeds {
     private final Map<Peer, Gauge> gauges = new LinkedHashMap<>();
     private final long periodNanos;
     private long worthNanos;
+
+    /** What new figures would have saved since they became worth it, beyond the least that counts. */
+    private double lostIntervals;
+
+    private double doublings;
     private boolean measured;
     private boolean worthwhile;
     private boolean news;
@@ -90,8 +99,9 @@ public final class Speeds {
             longest = Math.max(longest, effort.work * gauge.slowness);
         }
         double level = work / capacity;
-        worthwhile =
-                busy && longest > WORTH_FACTOR * level && (longest - level) * usualPace * WORTH_DIVISOR > intervalNanos;
+        double savedIntervals = (longest - level) * usualPace / intervalNanos - 1.0 / WORTH_DIVISOR;
+        worthwhile = busy && longest > WORTH_FACTOR * level && savedIntervals > 0;
+        if (worthwhile) lostIntervals += savedIntervals;
     }
 
     private static double pace(Effort effort) {
@@ -102,8 +112,12 @@ public final class Speeds {
     void ticked(long elapsedNanos, List<Peer> members) {
         gauges.keySet().retainAll(Set.copyOf(members));
         long nanos = Math.min(elapsedNanos, periodNanos);
-        worthNanos = Math.max(0, worthNanos + (worthwhile ? nanos : -nanos / 2));
-        boolean grants = worthNanos >= WORTH_CHECK_PERIODS * periodNanos && !gauges.isEmpty();
+        worthNanos = Math.clamp(worthNanos + (worthwhile ? nanos : -nanos / 2), 0, WORTH_CHECK_PERIODS * periodNanos);
+        if (worthNanos == 0) lostIntervals = 0;
+        doublings = Math.max(0, doublings - (double) nanos / (PRICE_CHECK_PERIODS * periodNanos));
+        boolean grants = worthNanos == WORTH_CHECK_PERIODS * periodNanos
+                && lostIntervals >= Math.pow(2, doublings)
+                && !gauges.isEmpty();
         // The fastest quarter get full shares, so that one very fast machine does not get most of the rows.
         double full =
                 gauges.isEmpty() ? 1 : quantile(gauges.values().stream().mapToDouble(gauge -> gauge.slowness), 0.25);
@@ -115,7 +129,11 @@ public final class Speeds {
             else if (speed > Math.min(NOISE * gauge.granted, 1 / NOISE))
                 gauge.granted = Math.min(1, gauge.granted + rise);
         }
-        if (grants) worthNanos = 0;
+        if (grants) {
+            worthNanos = 0;
+            lostIntervals = 0;
+            doublings++;
+        }
         // The balancer's tolerance would leave a recovered owner short of its share for good.
         news |= grants || (anySlow && !anySlow());
         measured = false;
@@ -146,6 +164,7 @@ public final class Speeds {
     public void heeded() {
         news = false;
         worthNanos = 0;
+        lostIntervals = 0;
     }
 
     /** For the cluster's status. */

@@ -42,6 +42,16 @@ class SpeedsTest {
     }
 
     @Test
+    void speedsThatOnlyWaverAreNotChased() {
+        int rounds = 0;
+        for (int spell = 0; spell < 200; spell++) {
+            Arrays.setAll(slowness, _ -> noise.nextDouble(1, 3));
+            rounds += roundsOfMovesIn(3, true);
+        }
+        assertThat(rounds).isLessThan(30);
+    }
+
+    @Test
     void nothingMovesWhileEpochsAreShort() {
         slowness[0] = 3;
         assertThat(roundsOfMovesIn(60, false)).isZero();
