@@ -73,3 +73,7 @@ Nothing is full at 30 million but the slowest server of each step. The last run 
 ## All of 1x on 68 two-core servers
 
 **The question:** is all of 1x now under 0.5% stale on the fleet of docs/fleet.md, through a death? [The last such fleet](fleet-of-0.7.md) says why no smaller one can tell.
+
+## The biggest night again
+
+**The question:** does the newest build hold 20 million for three minutes, through a slowed and a killed server, with every answer checked?
