@@ -134,6 +134,7 @@ Each page records one decision or check: the problem, the options with their num
 - [The first design on a fleet](fleet-first-design.md). Their figures.
 - [The fleet's figures before 0.7.0](fleet-of-0.5.md). Eighty-two servers at 0.3x.
 - [All of Tidewater on a hundred small machines](fleet-of-0.7.md). All of 1x on two-core servers.
+- [Sharing out work by measured speed](work-by-speed.md). Partitions and producers on machines that differ.
 - [Where the time goes on the biggest night](where-the-time-goes.md). Each phase of an epoch on a fleet, beside its limit.
 
 ## Jobs

@@ -7,6 +7,10 @@ They were written before any cluster was started.
 1. **Do 30 four-core servers keep 20 million events a second fresh, and where does an epoch's time go?** The load is viral, with 20,000 reads and 5,000 updates a second.
    One machine cannot tell: the job needs about 20 cores, the load 10 more, and all nodes would share one host's delays.
 2. **What is full when more comes?**
+3. **Is all of 1x under 0.5% stale on 68 two-core servers, through a death?** [The last such fleet](fleet-of-0.7.md) says why no smaller one can tell.
+4. **Do 64 servers carry 1x's events on 200 GB of rows, through a death, its repair and a restart of all?** One machine has neither the memory nor the disk.
+
+The answers are: only without faults; the slowest server of each step, at about 30 million; no; and yes. Each table is from one run, and each cluster had other hosts, so compare figures only within a cluster.
 
 ## The machines, and the limit
 
@@ -48,7 +52,7 @@ An epoch of 250 ms holds 5 million events. **The least time for it is about 28 m
 | **waiting for a slower server** | **47%** | for its round 29%, its report 13%, its lineage 5% |
 
 The median server's four cores were 42% idle. The node used 1.32 cores: rounds 0.40, standbys 0.16, routing 0.06, the protocol thread 0.20, links 0.14, clients 0.12, and disk threads 0.10.
-**The tunnel took 0.9 more,** for 39 MB and 3,300 packets a second each way between servers, and the producers' input. That is 59 bytes an event, of which 35 are the two copies of lineage and 24 the rest.
+**The tunnel took 0.9 more,** for 39 MB and 3,300 packets a second each way between servers, and the producers' input. Servers sent each other 59 bytes an event, of which about 23 are the two copies of lineage.
 
 ### Pushed further
 
@@ -66,14 +70,90 @@ Nothing is full at 30 million but the slowest server of each step. The last run 
 3. **Streams pile up.** Servers had 0 to 4 of the 64 streams. A producer that loses its node turns to the next in the list, so one server ended with seven. It was last to report in 87% of the epochs, and never caught up.
 4. **A slowed server was fenced after 5.2 s.** Eight busy loops shared its cores.
 
+## The biggest night after the changes, at `6fa99f037` with the price of moves
+
+[Work by speed](work-by-speed.md) has the changes, and what each gained. Between the two tables were two more runs of 20 million with the same faults, which were 86% and 51% stale.
+In the first, one of eight load machines could not keep up, so later runs had sixteen. In the second, the hosts withheld up to 1.7 cores from a server, and single syncs took up to 2 s.
+
+This run lasted 180 s. One server shared its cores with eight busy loops for 30 s, and another was killed. **10.4% of reads were stale, where the target is 0.5%.** No answer was wrong, in 4.5 million reads and all rows.
+An epoch took 298 ms in the mean, for 6 million events, which is 9.6 times the limit. Reads took 3.2 ms at the median and 22 at p99, and updates 11.5 and 67. The floor had 2.5 and 8.8, and 6.0 and 23.
+
+| mean ms from the tick until a server | half | 90% | last | why the last was last |
+| --- | --- | --- | --- | --- |
+| has the tick | 10 | 15 | 24 | |
+| has routed its input | 19 | 33 | 50 | other threads 30%, more streams 27%, began late 24%, host 18% |
+| has the opening | 65 | 68 | 74 | |
+| has the input of stage 1 | 73 | 86 | 98 | a peer or link 66%, host 25% |
+| has run stage 1 | 137 | 177 | 207 | other threads 39%, slower cores 27%, host 25% |
+| has the shuffled input of stage 2 | 225 | 234 | 245 | began late 48%, a peer or link 33%, host 19% |
+| has run stage 2 | 234 | 247 | 260 | began late 54% |
+| has its lineage on three disks | 250 | 267 | 282 | began late 77% |
+| knows of the commit | 304 | 307 | 322 | |
+| has level standbys | 287 | 353 | 448 | |
+
+Until 90% were prepared, an owner computed for 33% of the time, sent for 21%, was on its disk for 2%, and waited for a slower server for 44%. The owners' mean times for stage 1 were now level, at 45 to 75 ms. No server was last in it in over a tenth of the epochs.
+
+| stale reads, as seconds' worth of all reads | cause |
+| --- | --- |
+| 2 | The slowed server, which was fenced after 1.6 s. |
+| 12 | The kill, and the fence of another server 5 s before it. The first commit came 1.3 s after the kill, and the backlog took 5 s more. |
+| 5 | Three more fences of servers on sick hosts, and single slow epochs. |
+
+## All of 1x on 68 two-core servers, at `a6006ea54`
+
+**74% of reads were stale,** and an epoch took 658 ms. No answer was wrong, in 12.9 million reads and all rows. The load was standard, for 180 s, with an eighth of the reads through the Redis port. The kill came just as the measuring began, and the longest gap between epochs was 1.7 s.
+On the median load machine, read p99 was 43 ms and update p99 118. The floor had 21 and 34. The limit for an epoch is about 17 ms, counted as above.
+
+| mean ms from the tick until a server | half | 90% | last |
+| --- | --- | --- | --- |
+| has the tick | 32 | 57 | 117 |
+| has routed its input | 40 | 81 | 163 |
+| has the opening | 224 | 237 | 271 |
+| has run stage 1 | 271 | 320 | 398 |
+| has the shuffled input of stage 2 | 424 | 453 | 491 |
+| has run stage 2 | 439 | 474 | 522 |
+| has its lineage on three disks | 497 | 547 | 602 |
+| knows of the commit | 691 | 702 | 728 |
+
+An owner computed for 13% of the time, sent for 23%, was on its disk for 4%, and waited for 59%. The last server had mostly begun late, or its host had withheld its cores.
+**The job used 0.05 cores, and the machines were full all the same.** The kernel took 49% of the cores, mostly for 5,500 packets a second each way, and the hosts withheld 11%. Only 18% were idle. At that load, a message waits 30 ms for the median server, and over 100 for the last.
+
+Three short runs on the same machines looked for a cause in the build. All were mostly stale.
+
+| build | median ms from tick to commit |
+| --- | --- |
+| the run above, in which [the balancer chased noise](work-by-speed.md#what-failed) | 622 |
+| with `balance = false` | 725 |
+| and without deputies | 825 |
+| `47704543`, before deputies, early relays and the new balancer | 754 |
+
+An early 0.7.0 took 287 ms on other hosts, which withheld half as much, and its nodes used 0.41 cores where these used 0.54. **No release was run on these machines, so it is not known how much of that is the hosts' and how much is a regression.**
+
 ## 200 GB of wide rows
 
-**The question:** do 64 servers carry 1x's events on 200 GB of rows, through a death, its repair and a restart of all? One machine has neither the memory nor the disk.
+Sixty-four servers with five cores and 20 GB each held 48 million rows of 4 KB, which is 3.3 GB a server. They took 2 million events, 20,000 reads and 5,000 updates a second. The build was `51d04d59` with the new balancer.
 
-## All of 1x on 68 two-core servers
+| | measured | target |
+| --- | --- | --- |
+| stale reads until the restart, with one server killed | 0.02% | under 0.5% |
+| three copies again after | 37 s | 120 s |
+| after all servers were killed and started: the first epoch, and fresh reads | 41 s, 59 s | fresh within 60 s |
+| wrong answers, in 4.8 million reads and all 49 million rows | 0 | 0 |
+| median ms until the opening, until all are prepared, and for the commit | 26, 87, 16 | |
+| read p50, and p99 of the median second; the same for updates | 3.1 and 13 ms; 8 and 37 ms | |
+| one server's disk, and its process's memory, after the import | 11.4 GB, 9.3 GB | |
 
-**The question:** is all of 1x now under 0.5% stale on the fleet of docs/fleet.md, through a death? [The last such fleet](fleet-of-0.7.md) says why no smaller one can tell.
+In the 27 s after reads had turned fresh, 3% were stale. No floor was run. The servers' traces were lost, so this run has no table of phases, and it is not known where the restart's time went.
 
-## The biggest night again
+**The import took 285 s, or 11 MB a second for each server.** Bulk input waits whenever any server's checkpoints are behind. By the code, each such refusal cuts a producer's window to one batch. One server's input then grew by half in each epoch, and took 5 s to recover.
 
-**The question:** does the newest build hold 20 million for three minutes, through a slowed and a killed server, with every answer checked?
+## What stands in the way
+
+1. **The phases do not overlap.** On the biggest night a server has about 2.3 cores for its workers, and they use 0.65. They get 1.7 in stage 1, and idle through most of the rest. Ticking for the next epoch while the last one commits would hide about a quarter of an epoch.
+2. **The tail is now chance.** The last server of stage 1 gives its workers 1.1 cores, and it is another one each time. No placement helps that. A standby that finishes a late owner's partitions would.
+3. **Packets take 1.5 cores of each server,** also while it only waits. On two cores that is nearly all. Most of those packets are for reads and updates. Machines with a real network card have not been tried.
+4. **A failover at 20 million costs 2 to 10 s of stale reads.** All input is routed again, the first commit takes 0.3 to 1.3 s, and only about 10 million events a second are spare for the backlog. Routed input that survived a change of owners would shorten that, and make moves nearly free.
+
+The next things to do are to run 0.8.0 and 0.7.0 beside this build on 68 servers, and then 1 and 4. The check of the biggest night takes minutes, because every load machine makes every event again.
+
+Seed 910655 of the simulator fails `P6Fresh` at `a6006ea54`. An abandoned batch arrives behind a gap, and the check counts it from its arrival, where [the promise](../docs/guarantees.md#p6-fresh) counts from the gap's end. That reading needs an independent check, and the check has not been changed.

@@ -16,6 +16,7 @@ The question for each cluster was: on the same machines, do these changes shorte
 | --- | --- |
 | An owner's speed is its work over the time for which its own rounds ran. Work is counted as the balancer counts it. An owner with a very hot partition is left out. | `TaskTimes`, `Speeds` |
 | The balancer gets new speeds only if, for 3 s of busy epochs, they would have shortened the slowest owner's rounds by 30% and by 25 ms. | `Speeds` |
+| The time that they would have saved must also pass a price. That starts at an interval, doubles with each round, and halves in 30 s. | `Speeds` |
 | It then levels all owners in one round, by swaps with their standbys. | `OwnerMoves.levelAtOnce` |
 | While epochs are busy, swaps wait for one another, for up to 2 s. | `Swaps` |
 | A node with 1.5 times its share of the input sends producers away, down to 1.15 times. It uses the refusal of a draining node, which the clients of 0.8.0 obey too. | `StreamSpread` |
@@ -27,7 +28,7 @@ On one heir, the first large epoch after a death took 1,390 ms of processor time
 
 ## What it gained
 
-The first four rules were timed against the old build on the same 30 servers, once each, with 30 million events a second offered. That build also routed ahead, as the next section describes.
+The rules for speeds and swaps, without the price, were timed against the old build on the same 30 servers, once each, with 30 million events a second offered. The new build also routed ahead, as the next section describes, and its producers turned by chance.
 
 | | old | new |
 | --- | --- | --- |
@@ -38,7 +39,7 @@ The first four rules were timed against the old build on the same 30 servers, on
 | mean ms of stage 1, on the fastest and the slowest owner | 129 and 397 | 108 and 215 |
 | read p99 of the median load machine and second, ms | 44 | 27 |
 
-Reads were stale in both, since two epochs of 529 ms are over the limit. Spreading the streams was timed on other hosts. The busiest server then routed 1.4 times the median's input, where it had routed 2 to 3 times.
+Reads were stale in both, since two epochs of 529 ms are over the limit. Spreading the streams was timed on other hosts. The busiest server then routed 1.4 times the median's input, where it had routed 2 to 3 times. The rule for aborts was not timed alone.
 
 ## What failed
 
@@ -46,4 +47,5 @@ Reads were stale in both, since two epochs of 529 ms are over the limit. Spreadi
 | --- | --- |
 | Route ahead again when a late epoch is prepared | Its gain was not timed alone. It makes reports quick in an overload, and the controller tells an overload by the time of reports and tasks. `FencingTest` then saw a healthy node fenced, so it was taken out. |
 | Have TCP resend after 30 ms, by `TCP_RTO_MIN_US` | One epoch in 25 waits 200 ms for one block, which looks like a lost packet. With the option such waits remained, and retransmissions tripled. These machines' tunnels are TCP connections themselves, so the loss is probably theirs. It may pay on a real network. |
+| New speeds whenever they are worth 25 ms | On 68 full two-core servers, a round's time is mostly noise. The balancer moved 300 partitions every 4 s, and each round cost 150 to 200 ms. That led to the price. With it, 30 servers had a round every 10 to 30 s. The 68 were not run again. |
 | A mean of speeds over 4 s | The first grant came before the mean had settled, and was a quarter off. It is now 2 s. |
