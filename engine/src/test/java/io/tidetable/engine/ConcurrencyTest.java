@@ -44,6 +44,8 @@ class ConcurrencyTest {
     @CsvSource({
         "0, false, false",
         "200, false, false",
+        "300, false, false",
+        "300, true, true",
         "0, true, false",
         "200, true, false",
         "0, true, true",

@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.engine.store.row.FixedFields;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.TableReader;
 import io.tidetable.engine.memory.Buffer;
@@ -114,7 +115,13 @@ public final class Partition implements Rows {
      */
     @Nullable
     Buffer find(int table, int hash, Projection fields, Scratch scratch, long epoch, long timeMillis) {
-        return pack(table, version(table, hash, scratch, epoch), fields, scratch, timeMillis);
+        KeyIndex index = index(table);
+        int head = index == null ? 0 : index.find(hash, scratch.out.start(), scratch.out.size());
+        if (index == null || head == 0) return null;
+        if (!fields.isAll()
+                && FixedFields.pack(store.layout(table), index.heap.address(head), fields, epoch, timeMillis, scratch.packed))
+            return scratch.packed;
+        return pack(table, Chains.steadyAsOf(index.heap, head, epoch, scratch.row), fields, scratch, timeMillis);
     }
 
     private long version(int table, int hash, Scratch scratch, long epoch) {
