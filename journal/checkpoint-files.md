@@ -39,4 +39,31 @@ Finer pieces would shrink a delta from 14% to 9%, by arithmetic. They need 48 mo
 | memory with standbys | 2.3 to 2.4, in that model | 2.22 | 2.4 |
 
 That run ended before the second round of bases. For later rounds there is only the model above, and `LanesTest`, whose real store stays at 1.33 times one copy of the bases. So we expect 4.0 for checkpoints.
-Lineage comes on top: about 50 bytes for each event since the oldest checkpoint.
+Lineage comes on top. By estimate it takes 50 bytes for each event since the oldest checkpoint, which is 1.0 more at 1x. So that load may be just at the target.
+
+The import took 90 s, or 22 MB/s a node, where `bulk-rate` allows 67. We think that four checkpoints of about 100 KB at a time were waiting for their round trips. Up to sixteen small ones now run while an import waits. **The gain was not measured.**
+
+## Where the time of wide rows goes
+
+**1x at 2 GB a node was not run.** The run above missed even at 0.25x, with read p99 17 ms and update p99 24 ms, though no read was stale. The machine's load average was near 60 on 32 cores, and no control ran beside it. So the cause is not known.
+
+`EngineBenchmark` counts the engine alone, on one core of that machine. Its wide load has a fifth as many events for each partition, so a part of the difference is the cost of a partition.
+
+| ns | standard | wide |
+| --- | --- | --- |
+| an event, on the owner | 524 | 1,479 |
+| on a standby that keeps old versions | 266 | 943 |
+| in a replay | 239 | 566 |
+| a row of a base, written and loaded | 227 and 651 | 915 and 3,100 |
+
+Of the samples in wide folds, patches took 10%, the miss on the model's element 8%, the notes for deltas 6% and the undo 4%. Digests cover only the written values. So nothing there costs the whole row, and no one part is large.
+Encoding a base of all rows once a minute would take 0.04 cores for 10 GB, by arithmetic.
+
+A read of chosen fields did copy the whole row. Fields of a fixed size are now read in place. Two integers of a 4 KB row took 388, 375 and 424 ns, against 1,052, 1,156 and 2,572 in turn. The wide load reads whole rows, and gains nothing.
+
+## What to do next
+
+1. Run `bench/wide-rows 2380000 --scale 1 --warmup 60 --seconds 300` on a quiet machine, with a trace for `bench/epoch-times`. It needs about 55 GB of disk, 45 GB of memory and ten minutes. That also measures the second round of bases, a restart and a repair.
+2. Run [`dead-wide-node`](repair-by-copying.md#a-wide-node-dies) without a burst, and the case of a tenth of the rows active at 2 GB a node.
+3. Four large partitions are checkpointed at once under one pace, so each keeps its old versions and its second base four times as long. Try two.
+4. After a load or a takeover, a partition's next checkpoint is always a base. A delta would do if the replica kept its tombstones since the last recorded checkpoint.

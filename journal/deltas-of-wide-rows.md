@@ -78,5 +78,5 @@ With 2.9 GB on eight cores, reads were fresh 22 s after the nodes were started a
 So verifying later would save 5 s here, and more on a larger node. The replay takes more. Before the kill, that run's requests were answered up to a minute late, while its events were fresh.
 It had only 20 s of warm-up, and its generator shared three cores with other work at first. We did not find the cause.
 
-Serving before the followers' files are verified is not built. Checking only the heads of frames at the start would let a damaged copy count, which R13 forbids.
+A restart now [serves before it verifies](serving-before-verifying.md), and the disk's figures are [lower](checkpoint-files.md). We had put that off for these reasons. Checking only the heads of frames at the start would let a damaged copy count, which R13 forbids.
 A safe form has a node say that its copy is not in sync until it has verified it. The owner's [repair by copying](repair-by-copying.md) would then find nothing to send, and record the copy. But placement, standbys and fencing all assume that some copy is in sync.

@@ -23,4 +23,25 @@ We had feared that placement and fencing need some copy in sync. They do not: a 
 
 Half of the simulator's seeds list every file, and verify for up to 3 s. `LateVerificationTest` has a damaged disk and a death within that time, and fails for both unsafe forms: `count-an-unverified-copy` and `list-unverified-chunks`.
 
+On real nodes with 550 MB, we flipped a byte in each large checkpoint file of one node while all were down. The cluster served, found the damage and became healthy. After the loss of another node, an export was the same as before the restart.
+
 Standbys are built only on copies that are in sync, so they wait for the verification too. A repair after a death waits for it as well.
+
+## What stands between this and 10 s
+
+**The restart of 2.9 GB on eight cores was not timed again.** Without the 5 s of verifying, the earlier run would have taken about 17 s.
+
+In warm code the work is small. Loading 690,000 rows takes 2 s of processor time, and replaying 430 MB of lineage about 20 s, so eight cores need 3 s. The disk reads those 3.3 GB in under 2 s.
+The rest is five cold JVMs. A restart of 630 MB on two cores took 93 s of processor time, in one run:
+
+| threads | s |
+| --- | --- |
+| the two compilers | 33.5 |
+| protocol | 11.6 |
+| starting | 9.3 |
+| loading and replaying | 8.0 |
+| the JDK's pools: the control log's connections, and the rehearsal of a failover | 6.9 |
+| growing the heap | 4.2 |
+| reading files | 1.5 |
+
+That alone is 12 s on eight cores, so no change to storage reaches the target. The rehearsal now waits until the node is ready. The next step is [less cold code](restart-of-all.md), starting with `bin/cache-classes`.

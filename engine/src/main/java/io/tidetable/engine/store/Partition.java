@@ -1,6 +1,5 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.engine.store.row.FixedFields;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.TableReader;
 import io.tidetable.engine.memory.Buffer;
@@ -9,6 +8,7 @@ import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.spill.Stub;
 import io.tidetable.engine.store.row.Chains;
+import io.tidetable.engine.store.row.FixedFields;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Patch;
 import io.tidetable.engine.store.row.Retention;
@@ -119,7 +119,8 @@ public final class Partition implements Rows {
         int head = index == null ? 0 : index.find(hash, scratch.out.start(), scratch.out.size());
         if (index == null || head == 0) return null;
         if (!fields.isAll()
-                && FixedFields.pack(store.layout(table), index.heap.address(head), fields, epoch, timeMillis, scratch.packed))
+                && FixedFields.pack(
+                        store.layout(table), index.heap.address(head), fields, epoch, timeMillis, scratch.packed))
             return scratch.packed;
         return pack(table, Chains.steadyAsOf(index.heap, head, epoch, scratch.row), fields, scratch, timeMillis);
     }
