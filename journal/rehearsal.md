@@ -38,3 +38,20 @@ The load generator is a JVM too, and this run's generator had been warmed by an 
 
 About 130 places in a node's compiled code meet a new branch or class in the first 20 s of the real job, and are compiled again. The engine makes a codec for each shape of record, so those of the real job are always new, as are its folds.
 A rehearsal has no TLS, Kafka, timers, windows or outputs.
+[A patch](../experiments/rehearsed-ports) adds HTTP and Redis reads.
+
+The timed run came before the rule of ten idle seconds. The final code was seen to rehearse on one node of a real cluster, but its cores were busy, so that build did not ask for idle ones.
+
+## What to do next
+
+1. Time a cold start with and without a rehearsal, in turn, on an idle machine and with a warm generator. The one control so far is void, because other work took the generator's cores. Its reads were stale for over 27 s, so a slower cold start without a rehearsal is not ruled out. That build rested longer in the heap's growth than the final one.
+2. Time 2x after a rehearsal. If the less specialised code costs over a few percent, have the rehearsal leave out the engine's steps for each record.
+3. Time a restart on shared cores with the final build. The heap's rest of three quarters has not been timed. If reads are still stale, confine a starting node's compilers to one core until it owns partitions.
+4. These targets have no figure newer than [the earlier ones](cold-nodes.md#results): a first query, export or backup beside 1x; all reads [through HTTP or Redis](cheap-requests.md#redis-and-http-beside-the-main-job); [2 million events a second from Kafka](kafka-reading-cost.md); and an overload.
+
+Two profiles of one node, on two busy cores, show where to look:
+
+| work | where its processor time goes |
+| --- | --- |
+| an HTTP read, without its second hop | 29% in the kernel's send, and 14% in receiving and polling. Parsing the request, writing the row and finding the row take 4 to 6% each. No other step stands out. |
+| a ranked top 100 on 820 partitions, which took 6 to 10 ms | About 2 ms go to the search, of which three quarters look up hinted rows one at a time. The search could start from the hundredth best of the partitions' bounds, and fetch the rows in batches. |
