@@ -86,7 +86,7 @@ One cluster at 1x on 1.3 million rows had the same node killed every 44 s, and s
 | has two other cores | no | 0.05, 0.35 | 4.5 to 7.1 |
 | shares the eight cores, and rests for half of its heap's growth | no | 0, 0 | 4.5 to 5.2 |
 
-The stale reads follow the last column, which is the host's speed at that moment, and not the pace of the moves. The patch is not in the product.
+A first kill is left out: the cluster was still behind from its cold start, and stayed stale for 20 s more. The other rows are one kill each, and show no gain from the slow start. The last column mostly shows the host's speed at that moment. The patch is not in the product.
 
 Two earlier runs on shared cores had **9.5 and 15 seconds' worth,** nearly all before the first move. The new process then took 2 to 3 cores for 12 s, and the others' workers got 1.3 of the 1.9 that they needed.
 Its largest part was the heap, at 0.6 to 0.9 cores. The rest between two steps had counted only the allocation, and not the move to huge pages, which another thread made and which takes most of the time.
