@@ -11,6 +11,8 @@ Found by a model testing named jobs.
 **Cost.** None.
 
 **A clash that 0.7.0 has let in** stays, also through a restore. A model made one on 0.7.0 and upgraded the cluster. Both releases gave the same answer without a job's name: `get` read the table of `main` and found no row. After the upgrade, `update` was refused for its unknown field, and `erase` reported that the key stayed in the other table. With `--job`, `get` and `erase` reached the named job's table.
-A program that reads the watermark of `main` sends the same request as one that means the other table, so no node can tell them apart. The first follows the manual and has always worked, and the second never has. So the name keeps its meaning, which [the manual](../../docs/jobs.md) states.
+A program that lists the watermark's table of `main`, or reads its row `now`, sends the same request as one that means the other table, so no node can tell them apart. The first follows the manual and has always worked, and the second never has. So those requests keep their meaning, which [the manual](../../docs/jobs.md) states.
 
-**Test.** `ChangingAJobTest.noTableMayShareItsNameWithAWatermarkOfMain`.
+We first said that of all requests, and an independent check refuted it: a watermark's table has no other row, so any other key can only mean the named job's table. The client, and with it the ports, now refuses such a key and names the job (`Topology.tableOf`). It does not send the call there, since a listing of the same name would then show another table.
+
+**Test.** `ChangingAJobTest.noTableMayShareItsNameWithAWatermarkOfMain`, and `HiddenTableTest`.

@@ -111,6 +111,7 @@ public final class FakeCluster implements AutoCloseable {
     volatile String secret = "";
     volatile LongFunction<Reply> welcome = Reply.Done::new;
     volatile Catalog catalog = catalog(1, ROW_FIELDS);
+    volatile JobDirectory jobs = JobDirectory.EMPTY;
     volatile Consumer<Got> script;
 
     /** Unless a test takes the lists of reads, each is declined, so that its reads reach the script one by one. */
@@ -235,7 +236,7 @@ public final class FakeCluster implements AutoCloseable {
                 .mapToObj(i -> new Reply.Endpoint("n" + i, address(i)))
                 .toList();
         return new Reply.ClusterMap(
-                id, ID, routingVersion, epoch.addAndGet(epochsPerMap), intervalMillis, nodes, owners, catalog);
+                id, ID, routingVersion, epoch.addAndGet(epochsPerMap), intervalMillis, nodes, owners, catalog, false, jobs, Reply.Withheld.NOTHING);
     }
 
     private synchronized Reply standbys(long id) {

@@ -17,6 +17,7 @@ import io.tidetable.node.port.RequestMeters;
 import io.tidetable.node.security.ClusterSecret;
 import io.tidetable.node.security.Tls;
 import io.tidetable.node.threads.ProtocolThread;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobDirectory;
@@ -42,6 +43,7 @@ public final class Station implements AutoCloseable {
         public Accounts accounts = Accounts.openOnLoopback();
         public ClientLimits limits = ClientLimits.DEFAULTS;
         public BiConsumer<Request, Caller> node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
+        public volatile Optional<Catalog> catalog = Optional.empty();
         public Consumer<Lookups> reads = _ -> {};
     }
 
@@ -104,7 +106,7 @@ public final class Station implements AutoCloseable {
                         setup.limits,
                         new RequestMeters(meters),
                         JobDirectory.MAIN,
-                        Optional::empty,
+                        () -> setup.catalog,
                         task -> new Reply.Done(task.id())),
                 host.loop(),
                 gathering,

@@ -52,6 +52,9 @@ public record Catalog(
     /** Follows a source's name, in that of the timer's stage which works out its watermark. */
     public static final String TICK_SUFFIX = "_tick";
 
+    /** The key of the one row of a table that {@link #showsAClock shows a clock}. */
+    public static final String CLOCK_KEY = "now";
+
     /** Stands between a table's name and a stage's, in the name of the table where that stage's records wait for the watermark. */
     public static final String HELD_INFIX = TableKind.Held.INFIX;
 

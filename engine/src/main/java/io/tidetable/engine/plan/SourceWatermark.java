@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceWatermark implements EventTime {
     /** The key of the row. */
-    public static final String KEY = "now";
+    public static final String KEY = Catalog.CLOCK_KEY;
 
     /** Stands for the time in the report of a stream that has a backlog. No event is reported with a negative time. */
     public static final long BACKLOG = -1;

@@ -355,6 +355,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     private void take(Request request) {
+        if (EarlierTools.needsWholeCatalog(request)) {
+            Optional<String> objection = port.catalog().flatMap(catalog -> EarlierTools.objection(dialect.format(), catalog));
+            if (objection.isPresent()) {
+                refuse(request.id(), Refusal.INVALID, objection.get());
+                return;
+            }
+        }
         // A connection's requests are handled in the order in which they came.
         if (readBatch.endsWith(this)) readBatch.answer();
         handle(request);

@@ -17,10 +17,12 @@ final class Dialect {
 
     static final Dialect CURRENT = nearest(Format.CURRENT.number());
 
+    private final Format format;
     private final Codec<Request> requests;
     private final Codec<Reply> replies;
 
     private Dialect(Format format) {
+        this.format = format;
         requests = Request.CODECS.in(format);
         replies = Reply.CODECS.in(format);
     }
@@ -37,6 +39,10 @@ final class Dialect {
             return Optional.of("this node runs Tidetable %s, which serves no client older than %s: upgrade the client"
                     .formatted(Release.CURRENT, Release.OLDEST_CLIENT));
         return Optional.empty();
+    }
+
+    Format format() {
+        return format;
     }
 
     Request read(ByteBuf frame) {

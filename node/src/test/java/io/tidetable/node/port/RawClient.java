@@ -33,9 +33,13 @@ final class RawClient implements AutoCloseable {
 
     /** Goes on as an anonymous client of that format. */
     Reply helloIn(Format format) throws IOException {
+        return helloIn(format, "", "");
+    }
+
+    Reply helloIn(Format format, String account, String secret) throws IOException {
         requests = Codec.of(Request.class, format);
         replies = Codec.of(Reply.class, format);
-        return call(new Request.Hello(0, format.number(), "", ""));
+        return call(new Request.Hello(0, format.number(), account, secret));
     }
 
     void send(Request request) throws IOException {

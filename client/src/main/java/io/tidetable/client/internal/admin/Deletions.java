@@ -202,10 +202,12 @@ final class Deletions {
         return RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure");
     }
 
-    /** The keys of an output's rows are numbers of its own. A derived table has a key only as long as its table does, or for that table's sake. */
+    /** The keys of an output's rows and of a watermark are the cluster's own. A derived table has a key only as long as its table does, or for that table's sake. */
     private List<RowKey> inEveryTable(Set<RowKey> rows) {
-        return client.map().catalog().tables().stream()
+        Catalog catalog = client.map().catalog();
+        return catalog.tables().stream()
                 .filter(table -> !Outputs.isLog(table.name()) && !(table.kind() instanceof TableKind.Derived))
+                .filter(table -> !catalog.showsAClock(table.name()))
                 .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
                 .distinct()
                 .toList();
