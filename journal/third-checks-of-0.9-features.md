@@ -30,6 +30,8 @@ These held on a single process, unless the line says otherwise:
 | After a deploy of a shorter distance, a lone record may come at its old time. A full key's right records are nobody's partners. Times before 1970 are late. A named job's built-in tables need `--job`. | The manual now says so. |
 | A field that an earlier version made wider than 1,024 bytes can be indexed. | Left. A `where` for a longer value found its row. |
 
+The scripts of the four fixes pass on the fixed build. The join's also passes with a second join, a window, or an ordinary fold before the later stage. The model that found the older client's faults also fixed them, so nobody else has checked that fix.
+
 Most finds lay where a new feature met something outside its own job: a later stage, or an older client.
 
 ## Two definitions

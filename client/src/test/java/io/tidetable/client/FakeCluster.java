@@ -236,7 +236,17 @@ public final class FakeCluster implements AutoCloseable {
                 .mapToObj(i -> new Reply.Endpoint("n" + i, address(i)))
                 .toList();
         return new Reply.ClusterMap(
-                id, ID, routingVersion, epoch.addAndGet(epochsPerMap), intervalMillis, nodes, owners, catalog, false, jobs, Reply.Withheld.NOTHING);
+                id,
+                ID,
+                routingVersion,
+                epoch.addAndGet(epochsPerMap),
+                intervalMillis,
+                nodes,
+                owners,
+                catalog,
+                false,
+                jobs,
+                Reply.Withheld.NOTHING);
     }
 
     private synchronized Reply standbys(long id) {

@@ -356,7 +356,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     private void take(Request request) {
         if (EarlierTools.needsWholeCatalog(request)) {
-            Optional<String> objection = port.catalog().flatMap(catalog -> EarlierTools.objection(dialect.format(), catalog));
+            Optional<String> objection =
+                    port.catalog().flatMap(catalog -> EarlierTools.objection(dialect.format(), catalog));
             if (objection.isPresent()) {
                 refuse(request.id(), Refusal.INVALID, objection.get());
                 return;

@@ -51,7 +51,8 @@ class EarlierToolsTest {
 
     private void assertNeedsANewClient(Catalog catalog) throws IOException {
         assertThat(replies(Format.V7, catalog))
-                .allMatch(reply -> reply instanceof Reply.Refused refused && refused.message().contains("a client of 0.8"));
+                .allMatch(reply -> reply instanceof Reply.Refused refused
+                        && refused.message().contains("a client of 0.8"));
         assertThat(replies(Format.CURRENT, catalog)).hasOnlyElementsOfType(Reply.Done.class);
     }
 
