@@ -15,7 +15,7 @@ A model that stressed real processes found that the worst faults were machines t
 
 ## The rule
 
-Each node times its peers' answers to its appends, and its own disk. It reports the mean of what exceeded 20 ms, for each peer. That costs two clock readings for each message, and nothing for each update.
+Each node times its peers' answers to its appends, and its own disk. It reports a mean for each peer, in which an answer within 20 ms counts as nothing, and a later one in full. At first only the excess counted, which let a disk with syncs of 21 to 28 ms break the limit for updates unpunished. That costs two clock readings for each message, and nothing for each update.
 The controller then has a small graph of waits, which is empty in a calm cluster. It gives the waits to the fewest nodes that explain them, by the greedy cover that stalled links already used. A node's measure is its second longest wait, or its wait for its own disk. The limit is 8 ms, or eight times the third worst node's measure.
 
 The shape of the graph names the cause. A node that waits for its own disk has a slow disk. One with a single bad peer has a slow link. Otherwise it is the network.
@@ -80,7 +80,7 @@ With six nodes on two cores of an overloaded host, the lossy node and the slow c
 Nobody was fenced in these runs: nine real nodes on three cores, calm and under kills and pauses; one minute of lasting overload; and 15 simulated nodes whose hosts stall for 12% of the time. A simulated overload did make one healthy node get less work.
 A false alarm costs one failover. Stale reads lasted for about half a second at such a fence. The node then stays out for 12 s, and its partitions move back in a few seconds of slower updates.
 
-## A starved node, and a kill: two misses
+## A starved node, and a kill, before the rule for starvation
 
 One run, on a busy machine: seven nodes on eight cores, at 0.4x with 1.65 million rows. Update p99 was 13 ms before any fault.
 
@@ -92,13 +92,28 @@ The delay has two causes. An owner's tasks are timed only when their epoch commi
 | Time all rounds | A viral key's task is serial, so its owner's time grows faster than its records. |
 | Count one long epoch for each second that it took | One hiccup and the epoch of its backlog would fence a node for a minute. |
 | While an epoch is overdue, blame the node whose protocol thread is late | The owner of a large batch looks the same, and so would its successor. |
-| Let each heartbeat say for how long the node's round has run, and how much processor time its process got | This looks right: a loaded node uses more than its peers, and a starved one less. There was no time to prove it. |
+| Let each heartbeat say for how long the node's round has run, and how much processor time its process got | This looks right: a loaded node uses more than its peers, and a starved one less. That is the rule now; see the next section. |
 
 In the simulator, a node with a third of its time takes about twice as long as the others. It is named and gets less work, but that gains nothing there, because simulated tasks do not queue for cores. So `Speeds` is shown to act, and not to help.
 
 **Another node was then killed.** No read was stale, and update p99 was 268 ms in that second. It was 22 to 26 ms for the next four, 35 to 70 ms for four more, and 14 to 45 ms during the rest of the repair. The target is 20 ms after 2 s. It was 50 to 80 ms while partitions moved back to the fenced node, so the rounds of moves cost more than the repair does.
 
 **The stall of 8 s after a repair did not recur,** and no sync of a probe beside the nodes took over 100 ms. Its cause is still unknown.
+
+## Starvation
+
+A server with eight busy loops on its four cores was fenced only after 5.2 s. So each heartbeat now says how much processor time the process has used in the last half second, and for how long a worker has waited for a core.
+A node is starved if it waits for 35% more of the time than the median node and twice as long, while it uses at most 1.2 times the median's processor time. A second of that, half of it while epochs are late, fences it.
+
+| guess | why it was wrong |
+| --- | --- |
+| A starved node uses less processor time than its peers. | They all do the same epochs, so it uses about as much. Only a loaded node differs. |
+| The time for which workers are busy will do. | A job that sleeps or hangs would fence one node after another. |
+| Each worker can report its own waits. | Linux counts a wait when it ends, and a worker of the idle class may wait for seconds. So a worker that has work, is runnable and has not run counts too. |
+
+STARVED
+
+This added a signal and deleted none. Late answers do not cover it, since a delay of the protocol thread excuses them. Nor does it replace the rule for pauses, which acts although no epoch is late, or that for tasks, which sees slow cores.
 
 ## Tests that changed
 
@@ -107,6 +122,6 @@ Probes draw from the simulator's dice, so two scripts lost their luck. Both were
 | test | now |
 | --- | --- |
 | `FencingTest.ofTwoAttemptsThatFinishOneCounts` | It has its old assertions and limit again. They hold only if no producer sends through the node that is cut off, so the script now picks such a node. |
-| `WeatherTest.costlyRecordsAndSlowSendersMakeKillsWorse` | It has eight kills, not four. It tests the simulator, and needs a kill to hit a producer's node. With four, seed 1 made no read stale, and seeds 2 to 6 made 14 to 30% stale. |
+| `WeatherTest` | It has its first assertions again, about one kill and the longest gap. With 40 producers, any kill hits one. Stale reads are compared at `work=60`, since at 80 a calm cluster has 85% of them. |
 | A member that always reports late | Such a member is now fenced. `LateMemberTest` runs the old script with limits so long that it is not. |
-| `SlowSyncsTest` | `LateAnswersTest` and `WaitsTest` hold both sides of the new limits. A disk whose waits are a steady 21 to 28 ms used to be fenced, and no longer is. |
+| `SlowSyncsTest` | It is back with its four cases, from a trial sync to the verdict. `FencingTest` has a disk of 21 ms. |

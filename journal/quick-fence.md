@@ -1,43 +1,88 @@
-# A fence after 200 ms, built and left out
+# A fence after 200 ms
 
 ## The problem
 
 A pause of under 700 ms is waited out, so the updates of the node's partitions wait as long, and the longer pauses make reads stale. With [witnesses](witnesses.md) and [lookouts](lookouts.md), nothing but the detection stands between a silence and a failover.
 
-## What was built
+## The first try lost
 
-It is in [experiments/quick-fence](../experiments/quick-fence). While epochs commit, each node sends a pulse to two neighbours every 50 ms, and a thread that does nothing else echoes it. A watcher counts periods and not time, so its own stall blames nobody.
-When both watchers have missed four periods, the controller fences the node, but only if all of this holds:
+Pulses found a silent node in 165 to 250 ms, and the simulator showed a gain. But among 15 real nodes, bad Redis reads rose from 2.6% to 8.3%, and among seven on three cores from 16% to 49%.
+With a fence every 1.5 s, up to 2,471 of 4,096 partitions were short of copies, one node owned twice its share, and epochs took twice as long. The failover was cheap enough. What followed it was not.
 
-- No other node is silent, most are not short of processor time, and fewer than a third are out.
-- The node is warm, and its heirs have little to load.
-- Its input would move at once. That leaves out jobs with Kafka or feeds, and nodes with senders that give no progress reports.
+An earlier form had raised the limit by four times the median of the nodes' recent delays. The pauses themselves raised that median, so fences came after 340 to 700 ms, which is the worst time. The rule fences by 300 ms or not at all.
+
+## What made a fence cheap
+
+These were found by reading, and were measured only together.
+
+| what followed a fence | now |
+| --- | --- |
+| The node stayed out for 1 s, doubled up to 32 s if it had been fenced in the last half minute, and for 2 to 4 s more to make up for its pause. So absences overlapped, and each overlap set off repairs. | An early fence costs 125 ms, and doubles only within 4 s of the last. One pause is forgiven when the node wakes. It still counts towards the rule for nodes that keep pausing. |
+| Two thirds of its partitions had a new standby built, at a quarter of a core on every node, and dropped at the return. | No such standby is built for 3 s. |
+| An heir's first checkpoint is a base, and a base ends the absentee's claim. | Heirs write no checkpoint for 3 s. |
+| The returning owner's next checkpoints were bases. | Its rows go on noting changes while it is away, so it goes on with deltas. |
+| It searched each partition's history for the cheapest chain, twice, on the protocol thread. | `History.isWhole` is one pass that keeps no chain. |
+| It got its places back 512 at a time, 750 ms apart, and lost ownership of those whose rows were not level at that moment. | It reports once it is ready for all, and gets them in one record, at the end of the next epoch. |
+| Each change of nodes restarted every Kafka reader of every node. | Partitions are dealt to all nodes, and an absent node's are lent out (`Deal`). A fenced node keeps its connections to the brokers. |
+
+A pause now costs two routing versions. Among 15 real nodes the fence was proposed 165 to 215 ms after the pause began, the next epoch committed 120 to 270 ms later, and the node had its places 150 to 400 ms after it woke.
+
+## When to fence early
+
+| option | so |
+| --- | --- |
+| Always | A pause of 300 ms would cost a failover and gain nothing. The last release waits out 550 ms, and `FencingTest` holds that. |
+| After a silence has made reads stale | Only about one pause in four of `bench/weather pauses` does, by arithmetic, so the first several would be waited out. |
+| **For ten minutes after any silence of over `suspect-after`** | Chosen. A calm cluster sends no pulse and cannot raise a false alarm. A large fleet is always on the alert. The price is that the first long pause is as bad as before. |
+
+The rule times its own failovers, and rests for a minute after two in a row that took over 500 ms. `Patience` remains for the silences that it leaves alone, among them all those of a cluster with `balance` off, as in `SlackTest`.
+Pulses travel on the links of an epoch, whose threads echo them. The first try had a thread and a connection for them alone.
+
+| other designs | why not |
+| --- | --- |
+| Replace only the paused follower in the update log | The paused node is also an owner, so epochs would still wait. By arithmetic update p99 would be about 340 ms, and no read would be fresher. |
+| The standby finishes the paused owner's part of the epoch | It saves at most the aborted part of one epoch. Two fences in three aborted nothing, since the pause had stopped the tick before the epoch opened. |
+| Elect another controller after 200 ms | An election and a takeover take about as long as the rest of a pause. |
 
 ## What it gained
 
-Each row is one run of `pauses`. Both rows of a pair on real nodes had the same build and the same faults, on a busy machine, with only the quick compiler.
+Each row is one run, with only the quick compiler, on a machine whose other cores were busy. The time from tick to commit shows how much that machine's speed varied.
 
-| | fence | stale | bad Redis | update p50, ms | update p99, ms | tick to commit, ms | healthy after |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 15 simulated nodes, without the quicker beat | 700 ms | 3.5% | 3.5% | | 563 | | |
-| | 200 ms | 0.4% | 1.6% | | 292 | | |
-| 15 real nodes and the load on eight cores | 700 ms | 2.6% | 2.6% | 2.1 | 618 | 61 | at once |
-| | 200 ms | 1.7% | **8.3%** | 5.2 | 324 | 119 | 16 s |
-| 7 real nodes and the load on three cores | 700 ms | 10% | 16% | 8 | 741 | 116 | at once |
-| | 200 ms | **26%** | **49%** | 17 | 803 | 229 | 8 s |
+FIGURES
 
-Detection works: among the 15 real nodes, the record was proposed 165 to 250 ms after the pause began, and the new segments about 100 ms later. An earlier form of the rule fenced nobody in 45 s of calm there.
+Five nodes, a broker and the clients shared three cores for the next table. Twelve pauses of 200 to 900 ms struck nodes other than the controller ([the program](../experiments/quick-fence)). Kafka's and the posts' events each counted once.
 
-**But a fence is not cheap, and the simulator does not show why.** Its cost is what follows. A fifth of all partitions change their replica sets, lose a standby, and move back in eighths, and each of those moves is a routing version.
-With a fence every 1.5 s that never ends: up to 2,471 partitions were short of copies, one node owned twice its share, and epochs took twice as long.
-Many slow Redis reads began soon after a pause and ended with its fence. We take those for reads of partitions whose standby had not been rebuilt, but did not trace them.
+| input | stale reads: waiting, fencing early | update p99, ms |
+| --- | --- | --- |
+| Kafka | 9.7%, **4.2%** | 726, 253 |
+| HTTP posts | 0.6%, 0 | 629, 190 |
+| a named job, with updates alone | 1.8%, 0 | 681, 239 |
 
-## A wrong guess
+Feeds between jobs and Kafka sinks move with a fence too, and were not measured.
 
-The first form raised the limit by four times the median of the nodes' recent delays. The pauses themselves raised that median, so fences came after 340 to 700 ms, which is the worst time: 8% of reads were stale. The rule now fences by 300 ms or not at all.
+## Why Redis reads had got worse
 
-## What must come first
+We logged what each slow read had waited for. In `kill-10`, none waited long for a witness or for a standby that was being built.
 
-1. A node that returns within seconds should find its old terms nearly intact: no base checkpoints, no new standbys, and one move back.
-2. The rule should time its own failovers, and stop fencing early where they take longer than the pauses do.
-3. Kafka's readers restart on every node whenever the list of fetchers changes, since that list is part of each reader's task. Moving only the lost share needs readers that can take on and give up partitions.
+| wait | cause | now |
+| --- | --- | --- |
+| 50 to 160 ms for a reveal, two to three seconds after a kill | The controller began to level the survivors. It did so just after a commit, for 77 to 142 ms, and the confirmations of that commit lay unread. | It plans once the commit has spread. |
+| 40 to 70 ms after a move | The client has to fetch the map, and the new owner the log's tail. | as before |
+| The rest of a controller's pause | Read leases end about 560 ms into it. If it stops between a commit and its spread, all pooled reads wait for the whole pause. | as before |
+
+The figures that had suggested a regression were single runs, and one pause of the controller more or less moves them by a point.
+A frozen controller is now fenced by its successor's first record, if the successor has heard nothing of it for 700 ms. In four simulated runs of ten freezes, stale reads fell from 0.34 to 0.29 s a freeze, and the slowest update from 1,090 to 920 ms.
+The first form counted the successor's own pauses too, and `FencingTest` caught that.
+
+## Checks
+
+`QuickFenceTest` has both sides of each condition. `PausedOwnerTest` has the deltas, and the race in which an heir's base is recorded together with the return. The mutants are `fence-early-amid-others`, `echo-on-the-protocol-thread`,
+`delta-past-an-heirs-base`, `forget-deletions-while-away`, `take-a-gap-for-whole` and `plan-while-a-commit-spreads`. `PausedReaderTest` pauses a reader of Kafka.
+
+## What stands in the way
+
+1. **The controller's own pauses.** In the best run they caused two of the three spells of stale reads, and the first long pause the other.
+2. **Shared cores.** A record takes about 14 ms of each protocol thread's processor time. Where epochs took 140 ms, the last nodes had applied it only after 130 ms, and reads of the moved partitions waited for them.
+   A standby could answer those reads while the new segment starts, if `LogCopies.epochHolding` looked at both segments.
+3. **Kafka.** We guess that the start of a borrowed partition's consumer, and of the owner's at its return, is what makes reads stale. A spare consumer on each node would show that.
+4. Planning moves still holds the controller's updates for a tenth of a second.

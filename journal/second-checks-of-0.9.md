@@ -30,7 +30,7 @@ The testers' scripts pass on the fixes. No tester has tried the fixes further.
 A review of every changed test found that `FencingTest` had lost an assertion and a limit, and that `SlowSyncsTest` had gone without a successor. Both are restored, and so are [the promise at SIGTERM and its check](planned-restarts.md#who-says-that-the-disk-returns). These remain:
 
 - `ScaleTest` limits the packets of an epoch, and epochs now come twice as often.
-- A disk whose syncs take a steady 21 to 28 ms is no longer fenced.
+- A disk whose syncs take a steady 21 to 28 ms was no longer fenced. [That has been mended](judging-by-harm.md#the-rule).
 
 ## Seen, and not followed up
 

@@ -54,7 +54,7 @@ Later we ran the last release and the whole new build on the same eight cores, s
 
 The wait for the lease is gone, but the figures in bold miss their targets. Nearly all slow Redis reads of `kill-10` fell in two seconds, about five seconds after the first kill, when updates were slow too.
 Reads with a token took 57 ms at most then, and Redis reads up to 555 ms. We did not find out whether they waited for a witness, or the port's node for a core.
-Pauses gain nothing from witnesses, since the cluster waits out most of them. We did not find out why they came out worse than with the last release.
+Pauses gain nothing from witnesses, since the cluster waits out most of them. [The reads were traced later](quick-fence.md#why-redis-reads-had-got-worse).
 
 Seeds 0 to 999 passed with witnesses alone, and 2,000 to 2,999 with the whole build.
 
@@ -64,8 +64,12 @@ Seeds 0 to 999 passed with witnesses alone, and 2,000 to 2,999 with the whole bu
 - A node whose protocol thread stands still for over 150 ms holds such reads until the thread is back, where it used to answer them for up to 700 ms. They wait, and are not refused. Reads with a token are not concerned.
 - A node stops asking 10 s after its last such read, so an idle cluster sends nothing more. The next such read waits for one round trip.
 - A former owner may now give a plain read an unmarked row that lacks an update which was acknowledged a moment ago. P6 allows that for two intervals, as it does at any owner. `FormerOwnerTest` used to assert the opposite, as a side effect of the wait.
+  No client could rely on that: the present owner gives the same unmarked row until the update's epoch commits. The test now asks at once with the update's token too, holds a plain row to an epoch before the update, and still demands the mark after two intervals.
 
 ## Checks
 
 `WitnessTest` scripts each unsafe form, and each has a mutant that was seen to fail there: `read-without-a-witness`, `be-ones-own-witness`, `vouch-without-the-routing-version`, `vouch-past-a-lease`, `forget-a-running-vouch`, `excuse-two-nodes`, `excuse-those-removed-earlier` and `inherit-a-nearly-spread-removal`.
-The last three survived the first scripts. Killing the controller made it a second late node, which hid two of them. And a node that is cut off from the controller cannot be found dead, so it was fenced only when its lease was over anyway.
+`RevealTest` had two scripts changed, since one silent node now holds up a reveal for 200 ms at most. Its pause of 250 ms is back for two nodes, and the lone death of a controller is back with a check of every read for 400 ms.
+That case failed at first: a new controller named a moment 4 ms ahead, and was busy past it. It now takes the longest delay.
+
+The last three mutants survived the first scripts. Killing the controller made it a second late node, which hid two of them. And a node that is cut off from the controller cannot be found dead, so it was fenced only when its lease was over anyway.

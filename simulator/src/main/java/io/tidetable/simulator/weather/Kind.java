@@ -19,6 +19,7 @@ public enum Kind {
     FROZEN_CONTROLLER(20_000),
     /** A node loses a tenth of its packets, each way. */
     LOSSY_NODE(0),
+    LOSSY_CONTROLLER(0),
     /** One sync in 50 takes 400 ms longer, on one disk. */
     STUTTERING_DISK(0),
     /** All that the controller's machine sends takes 200 ms longer. */

@@ -68,6 +68,7 @@ public final class Strikes {
             case FREEZES -> pause(victim, 5 * SECOND);
             case FROZEN_CONTROLLER -> pause(controller, 5 * SECOND);
             case LOSSY_NODE -> lasts(sickness.losePackets(victim, 0.1), victim);
+            case LOSSY_CONTROLLER -> lasts(sickness.losePackets(controller, 0.1), controller);
             case STUTTERING_DISK -> lasts(sickness.stutterDisk(victim, 50, 400 * MILLI), victim);
             case SLOW_CONTROLLER -> lasts(sickness.slowLinks(controller, 200 * MILLI), controller);
             case SLOW_LINK -> lasts(sickness.slowLink(victim, peer, 100 * MILLI), victim, peer);
