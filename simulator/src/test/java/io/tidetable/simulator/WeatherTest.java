@@ -41,10 +41,11 @@ class WeatherTest {
 
     @Test
     void aStarvedNodeMakesABusyClusterLate() {
-        long calm = measure(Kind.CALM, "work=80").cluster().longestGapNanos();
+        Report calm = measure(Kind.CALM, "work=80");
+        Report starved = measure(Kind.STARVED_NODE, "work=80");
 
-        assertThat(measure(Kind.STARVED_NODE, "work=80").cluster().longestGapNanos())
-                .isGreaterThan(calm);
+        assertThat(starved.cluster().longestGapNanos()).isGreaterThan(calm.cluster().longestGapNanos());
+        assertThat(starved.service().stalePercent()).isGreaterThan(calm.service().stalePercent());
     }
 
     /** With more work than this, nearly all reads of a calm cluster are stale too. */
@@ -74,6 +75,20 @@ class WeatherTest {
     private static double staleAfterOneKill(String setting) {
         Climate climate = Climate.of(List.of("partitions=2", "producers=40", setting));
         return Weather.measure(5, 4, Kind.KILLS, climate).service().stalePercent();
+    }
+
+    @Test
+    void andSoTheyDoRepeatedKills() {
+        double free = staleUnderKills("record=0");
+
+        assertThat(staleUnderKills("record=1000")).isGreaterThan(free);
+        assertThat(staleUnderKills("move=1500")).isGreaterThan(free);
+    }
+
+    /** Eight kills, since a kill may hit a node that has no producer, and producers gather on the nodes that are spared. */
+    private static double staleUnderKills(String setting) {
+        Climate climate = Climate.of(List.of("partitions=2", "record=0", setting));
+        return Weather.measure(5, 26, Kind.QUICK_KILLS, climate).service().stalePercent();
     }
 
     @Test

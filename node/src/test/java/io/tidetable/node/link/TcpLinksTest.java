@@ -1,5 +1,6 @@
 package io.tidetable.node.link;
 
+import io.tidetable.core.message.ToMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -140,6 +141,22 @@ class TcpLinksTest {
         assertThat(take(receiver).epoch()).isEqualTo(1);
         release.complete(null);
         assertThat(take(receiver).epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void aPulseArrivesWhileTheProtocolThreadIsBusy() throws Exception {
+        Station sender = station(new Station.Setup());
+        Station receiver = station(new Station.Setup());
+        sender.links.send(receiver.self, TrafficClass.EPOCH, message(TrafficClass.EPOCH, 0, 10));
+        assertThat(take(receiver).epoch()).isEqualTo(0);
+        var release = new CompletableFuture<Void>();
+        opened.push(() -> release.complete(null));
+        receiver.host.execute(release::join);
+
+        sender.links.send(receiver.self, TrafficClass.EPOCH, message(TrafficClass.EPOCH, 1, 10));
+        sender.links.send(receiver.self, TrafficClass.EPOCH, new Envelope(0, new ToMember.Pulse()));
+
+        assertThat(receiver.received.take().envelope().message()).isEqualTo(new ToMember.Pulse());
     }
 
     @Test
