@@ -111,7 +111,12 @@ A node is starved if it waits for 35% more of the time than the median node and 
 | The time for which workers are busy will do. | A job that sleeps or hangs would fence one node after another. |
 | Each worker can report its own waits. | Linux counts a wait when it ends, and a worker of the idle class may wait for seconds. So a worker that has work, is runnable and has not run counts too. |
 
-STARVED
+In the simulator a starved node is fenced within 3 s in `SickMachinesTest`, and `CoreWaitsTest` shows that a real process sees such waits. **The rule has not been seen to fence a real node.**
+Two runs of `bench/weather crowded-node` showed only that it holds back. Among 15 nodes under a light load no epoch was late, and among five on overloaded cores all nodes were short of time. Nobody was fenced, there or in the calm run on those cores.
+The next run should have seven nodes at 0.3x or more.
+
+Two earlier puzzles are still open. The stall of 8 s after a repair did not recur. For the lossy controller that took 25 s, we suspect `FailureDetector.overloaded`: tasks are timed through the controller's links, so its own sickness may quintuple its allowance.
+`simulate weather` has a `lossy-controller` with which to test that.
 
 This added a signal and deleted none. Late answers do not cover it, since a delay of the protocol thread excuses them. Nor does it replace the rule for pauses, which acts although no epoch is late, or that for tasks, which sees slow cores.
 
@@ -122,6 +127,6 @@ Probes draw from the simulator's dice, so two scripts lost their luck. Both were
 | test | now |
 | --- | --- |
 | `FencingTest.ofTwoAttemptsThatFinishOneCounts` | It has its old assertions and limit again. They hold only if no producer sends through the node that is cut off, so the script now picks such a node. |
-| `WeatherTest` | It has its first assertions again, about one kill and the longest gap. With 40 producers, any kill hits one. Stale reads are compared at `work=60`, since at 80 a calm cluster has 85% of them. |
+| `WeatherTest` | It has its first assertions again, about one kill and the longest gap. With 40 producers, any kill hits one. The eight kills are kept beside that. Stale reads are also compared at `work=60`. At 80 a calm cluster has about 85% of them, so that comparison has failed once by chance. |
 | A member that always reports late | Such a member is now fenced. `LateMemberTest` runs the old script with limits so long that it is not. |
 | `SlowSyncsTest` | It is back with its four cases, from a trial sync to the verdict. `FencingTest` has a disk of 21 ms. |

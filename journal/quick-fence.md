@@ -48,7 +48,17 @@ Pulses travel on the links of an epoch, whose threads echo them. The first try h
 
 Each row is one run, with only the quick compiler, on a machine whose other cores were busy. The time from tick to commit shows how much that machine's speed varied.
 
-FIGURES
+Fifteen nodes and the load shared twelve cores, for 45 s. These builds still planned moves while a commit spread, and moved partitions back before a failover's backlog was worked off. **The final build was not measured, and neither was a control on those cores.**
+
+| `bench/weather` | tick to commit, ms | stale | bad Redis | update p99, ms | slowest update, ms | most short of copies |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pauses`, seed 11; 4 of 30 struck the controller | 65 | **1.1%** | 1.4% | 338 | 803 | 870 |
+| `pauses`, seed 12 | 140 | **2.7%** | **5.5%** | 322 | 659 | 861 |
+| `kill-10`, seed 11 | 61 | 0 | 0.44% | 43 | 232 | 816 |
+| `controller`, seed 12 | 179 | **3.2%** | **11.8%** | 126 | 958 | 838 |
+
+The targets are under 1% stale, 2% bad and 350 ms for `pauses`, and under 0.5% stale for `controller`. Misses are in bold. Without the early fence, earlier runs on eight cores gave 1.3 to 2.6% stale, 2.3 to 2.6% bad and 494 to 618 ms.
+So updates gain clearly, and reads may lose where the machine is slow. Run both builds in turn before trusting either. After each kill, update p99 was 10 to 50 ms in most seconds, so the target of 20 ms is still missed.
 
 Five nodes, a broker and the clients shared three cores for the next table. Twelve pauses of 200 to 900 ms struck nodes other than the controller ([the program](../experiments/quick-fence)). Kafka's and the posts' events each counted once.
 
@@ -79,7 +89,9 @@ The first form counted the successor's own pauses too, and `FencingTest` caught 
 `QuickFenceTest` has both sides of each condition. `PausedOwnerTest` has the deltas, and the race in which an heir's base is recorded together with the return. The mutants are `fence-early-amid-others`, `echo-on-the-protocol-thread`,
 `delta-past-an-heirs-base`, `forget-deletions-while-away`, `take-a-gap-for-whole` and `plan-while-a-commit-spreads`. `PausedReaderTest` pauses a reader of Kafka.
 
-## What stands in the way
+## What stands in the way, and what to do next
+
+First measure: three new seeds of `pauses`, each beside `--set suspect-after=701ms`, and then `frozen-controller`, which has not run on real processes.
 
 1. **The controller's own pauses.** In the best run they caused two of the three spells of stale reads, and the first long pause the other.
 2. **Shared cores.** A record takes about 14 ms of each protocol thread's processor time. Where epochs took 140 ms, the last nodes had applied it only after 130 ms, and reads of the moved partitions waited for them.

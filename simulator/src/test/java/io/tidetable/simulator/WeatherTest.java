@@ -44,8 +44,10 @@ class WeatherTest {
         Report calm = measure(Kind.CALM, "work=80");
         Report starved = measure(Kind.STARVED_NODE, "work=80");
 
-        assertThat(starved.cluster().longestGapNanos()).isGreaterThan(calm.cluster().longestGapNanos());
-        assertThat(starved.service().stalePercent()).isGreaterThan(calm.service().stalePercent());
+        assertThat(starved.cluster().longestGapNanos())
+                .isGreaterThan(calm.cluster().longestGapNanos());
+        assertThat(starved.service().stalePercent())
+                .isGreaterThan(calm.service().stalePercent());
     }
 
     /** With more work than this, nearly all reads of a calm cluster are stale too. */

@@ -1,11 +1,11 @@
 package io.tidetable.node.link;
 
-import io.tidetable.core.message.ToMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToExecutor.Shuffle;
+import io.tidetable.core.message.ToMember;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.node.Station;
