@@ -115,10 +115,15 @@ In the simulator a starved node is fenced within 3 s in `SickMachinesTest`, and 
 Two runs of `bench/weather crowded-node` showed only that it holds back. Among 15 nodes under a light load no epoch was late, and among five on overloaded cores all nodes were short of time. Nobody was fenced, there or in the calm run on those cores.
 The next run should have seven nodes at 0.3x or more.
 
-Two earlier puzzles are still open. The stall of 8 s after a repair did not recur. For the lossy controller that took 25 s, we suspect `FailureDetector.overloaded`: tasks are timed through the controller's links, so its own sickness may quintuple its allowance.
-`simulate weather` has a `lossy-controller` with which to test that.
+The stall of 8 s after a repair did not recur, and its cause is still unknown.
 
-This added a signal and deleted none. Late answers do not cover it, since a delay of the protocol thread excuses them. Nor does it replace the rule for pauses, which acts although no epoch is late, or that for tasks, which sees slow cores.
+## A lossy controller: still slow at times
+
+`simulate weather 7 30 lossy-controller partitions=4` had the levels back in 4.4 to 4.6 s with seeds 1, 2 and 4, **and not within 30 s with seed 3.** We first blamed the allowance for overload, but the run was the same without it.
+The controller had lost a healthy node's heartbeats, and fenced that node for silence. In the next check period other nodes were blamed for long waits too, and the limit, which is eight times the third worst measure, rose from 8 to 1,456 ms.
+It then fell by a quarter in each period, so the controller was fenced 13 s later. It kept the lead for eight more periods. Whether the real run of 25 s went the same way is not known.
+
+The next step is to stop one period from setting the limit for ten, and to have a controller whose own answers are late hand over before it fences anybody for silence.
 
 ## Tests that changed
 
