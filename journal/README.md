@@ -64,7 +64,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Nodes that are slow, and disks that are slow or full](sidelining.md). Early rules for slow nodes and disks, since replaced.
 - [One detector, and passing a node over](one-detector.md). One detector replaced five.
 - [Judging a machine by the harm that it does](judging-by-harm.md). A machine is judged by how long it makes others wait.
-- [A fence after 200 ms, built and left out](quick-fence.md). A fence after 200 ms, and what it costs.
+- [A fence after 200 ms](quick-fence.md). A fence after 200 ms, and what it costs.
 - [Sick machines in the simulator](sick-machines-simulated.md). Lossy, slow and starved machines in the simulator.
 - [Recovering from a restart of all, on slow machines](restart-of-all.md). Recovering on slow machines.
 - [Ways in which the cluster stopped for good](permanent-stops.md). Ways in which 0.6.0 stopped for good, and their fixes.
@@ -76,9 +76,9 @@ Each page records one decision or check: the problem, the options with their num
 - [Changing rows in place](rows-in-place.md). A row changes in place, and its old version goes to a log.
 - [Patches for wide rows](patches-for-wide-rows.md). A wide row's old version is a patch of its changed lines.
 - [Deltas of wide rows](deltas-of-wide-rows.md). A checkpoint saves only a wide row's changed pieces.
-- [Checkpoint files](checkpoint-files.md). Bases, deltas and moved chunks fill separate files, and bases take turns.
-- [Serving before verifying](serving-before-verifying.md). A start reads only the files' lists, and a disk counts as a copy once it is verified.
+- [Checkpoint files](checkpoint-files.md). Less disk for each stored byte.
 - [Repair by copying](repair-by-copying.md). The owner sends a newcomer only the chunks that it lacks.
+- [Serving before verifying](serving-before-verifying.md). A restarted node serves at once, and its disk counts once it is verified.
 - [A scrub that repairs in place](scrub.md). Files are verified in the background, and repaired in place.
 - [Cold rows](cold-rows.md). Rows that do not fit go to disk.
 - [What the memory limit covers](memory-limit.md). The limit covers more than rows.
@@ -87,6 +87,7 @@ Each page records one decision or check: the problem, the options with their num
 ## Speed of the job
 
 - [The roofline for eight cores](roofline.md). What eight cores can do, and what each step must cost.
+- [Where the time goes on eight cores](where-the-time-goes-on-eight-cores.md). At twice the load, nodes mostly wait for a core.
 - [Where the time goes](speed.md). Where the first whole system spent its time.
 - [Twice Tidewater on eight cores](twice-tidewater.md). The first attempts at twice the load.
 - [What limits the load on eight cores](what-limits-the-load.md). No regression was found, and the warm-up is a cause of its own.
@@ -104,6 +105,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Placing threads](placed-threads.md). Threads are placed on cores.
 - [The heap on huge pages](heap-pages.md). The heap lies on huge pages.
 - [Cold nodes](cold-nodes.md). What a node costs before its code is compiled.
+- [A rehearsal for idle nodes](rehearsal.md). An idle node runs a stand-in job, so that its code is compiled before the load comes.
 - [Work beside the main job](background-work.md). Exports, ingests and queries beside the main job.
 
 ## Speed of requests
@@ -121,6 +123,7 @@ Each page records one decision or check: the problem, the options with their num
 - [A machine with slow wake-ups](slow-wake-ups.md). A machine on which the same build cost half as much again.
 - [The slowest updates](slow-updates.md). What the slowest updates wait for.
 - [The slowest hundredth at 1.5x to 2x](slowest-hundredth.md). The same near twice the load.
+- [Checkpoints that give way](checkpoints-that-give-way.md). Checkpoints slow down while the disk is slow or epochs are long.
 - [Stalls of unplaced threads](stalls-of-unplaced-threads.md). Stalls of Redis and HTTP reads.
 
 ## Many machines
@@ -128,14 +131,14 @@ Each page records one decision or check: the problem, the options with their num
 - [300 and 1,000 machines](scale.md). What gives way at 300 and 1,000 simulated machines.
 - [Small blocks over a grid](grid.md). Small blocks travel over a grid of relays.
 - [The controller's packets between a tick and a commit](relayed-orders.md). Fewer packets at the controller.
-- [Deputies](deputies.md). A thousand simulated nodes, relays before the opening, and where their time goes.
-- [Idle streams and a controller's death](idle-streams.md). Takeovers with 800,000 streams.
+- [Deputies](deputies.md). Deputies carry a large cluster's controller's messages.
+- [Idle streams and a controller's death](idle-streams.md). A takeover no longer waits for them.
 - [The fleet run](fleet.md). The first runs on 100 virtual machines, and what they changed.
 - [The first design on a fleet](fleet-first-design.md). Their figures.
 - [The fleet's figures before 0.7.0](fleet-of-0.5.md). Eighty-two servers at 0.3x.
 - [All of Tidewater on a hundred small machines](fleet-of-0.7.md). All of 1x on two-core servers.
-- [Sharing out work by measured speed](work-by-speed.md). Partitions and producers on machines that differ.
 - [Where the time goes on the biggest night](where-the-time-goes.md). Each phase of an epoch on a fleet, beside its limit.
+- [Sharing out work by measured speed](work-by-speed.md). Owners get partitions by their measured speed.
 
 ## Jobs
 
@@ -146,6 +149,8 @@ Each page records one decision or check: the problem, the options with their num
 - [What event time and timers cost](cost-of-event-time.md). What event time and timers cost.
 - [Windows as a table's fields](windows.md). A window is a table's fields, kept as mergeable panes.
 - [Joins of two flows](joins.md). A join is three stages in event time on one table.
+- [A history of chosen fields](row-history.md). The owner notes each change of chosen fields, with its cause and account.
+- [Starting from the existing rows, indexes, and ranking within groups](existing-rows.md). Each partition walks its rows once, beside live changes.
 - [Lists and distinct counts](building-blocks.md). Capped lists and distinct counts are kinds of field.
 - [Outputs and a table's changes](outputs.md). An output is a table of chunks, behind an ordinary stage.
 - [Feeds](feeds.md). A feed is an ordinary stream from another job's output.
@@ -184,6 +189,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Erasures that wait, and the smaller faults of the ports](erasures-that-wait.md). An erasure waits for whatever still holds the key.
 - [What an erasure did to others, and what it missed](erasure-bystanders.md). It no longer harms other rows' retries.
 - [Formats that can grow](formats.md). A message has a format number, and each new component names its format.
+- [Freezing a format](golden-formats.md). A test holds each released format's shapes and bytes.
 - [Upgrades without a stop](rolling-upgrades.md). The control log holds the active format.
 - [A restart that copies nothing](planned-restarts.md). A declared restart swaps with standbys, and copies nothing.
 - [Certificates and secrets that change while nodes run](renewing-secrets.md). Certificates and secrets change while nodes run.
@@ -196,6 +202,7 @@ Each page records one decision or check: the problem, the options with their num
 - [The baseline](baseline.md). The first whole version.
 - [The peer: Flink and Valkey](peer.md). Flink with Valkey, as we tuned them.
 - [Earlier benchmarks](earlier-benchmarks.md). The main job on earlier builds.
+- [Earlier runs of the main job](earlier-runs-of-the-main-job.md). Its runs from 0.7.0 on.
 - [Failure scenarios on earlier builds](earlier-failure-runs.md). The failure scenarios on earlier builds.
 - [What the fixes since the fifth release cost](last-round-costs.md). What the fixes after 0.5.0 cost.
 - [What the fixes and the move cost](cost-of-0.7.md). What the fixes of 0.7.0 cost.
@@ -237,4 +244,4 @@ Each page records one decision or check: the problem, the options with their num
 - [Review of the tests that changed for 0.8.0](review-of-changed-tests-0.8.md). The tests that changed for 0.8.0.
 - [The first checks of 0.9.0](first-checks-of-0.9.md). The fixes of known losses.
 - [The second checks of 0.9.0](second-checks-of-0.9.md). The beat, witnesses, windows and watches.
-- [The third checks of 0.9.0: features](third-checks-of-0.9-features.md). Joins, histories, indexes and derived tables.
+- [The third checks of 0.9.0: joins, histories, indexes and derived tables](third-checks-of-0.9-features.md). Joins, histories, indexes and derived tables.
