@@ -106,7 +106,7 @@ Each variant had 12 s in one cluster at 1.9x. A difference under 0.1 cores is no
 **2x is missed on all three loads, because the cores are full.** The full runs took 7.7 to 7.8 cores, and their epochs 380 to 400 ms where reads turn stale at about 490. So any disturbance starts a backlog, which then takes tens of seconds to work off.
 The profile is flat. Outside the kernel's sends, which take 0.75 cores of the client loops, its largest entry is the workers' fetching of rows, at about 0.35. Holding 2x on this processor needs about one core less, and 2.5x about two.
 
-The host is the second limit. In six of fifteen runs of the trace and one of the six full runs it withheld the cores for 20 to 660 s in sum, and nothing held then. Read the stolen time before you believe a run.
+The host is the second limit. In six of fifteen runs of the trace and two of the seven checked runs it withheld the cores for 20 to 660 s in sum, and nothing held then. Read the stolen time before you believe a run.
 
 What to do next, in this order:
 
