@@ -91,7 +91,7 @@ final class JvmMemory {
         long heap = runtime.totalMemory() - runtime.freeMemory();
         long offHeap = anonymousBytes() - (heapIsApart ? 0 : heap) - spareRowBytes;
         return new MemoryLimits.Use(
-                rowBytes, Math.max(0, offHeap), heap, LiveHeap.bytes(ballastBytes), runtime.maxMemory());
+                rowBytes, Math.max(0, offHeap), heap, LiveHeap.bytes(() -> ballastBytes), runtime.maxMemory());
     }
 
     /** Measured and not added up, so that it misses no buffer, stack or library. 0 on a system that does not tell. */

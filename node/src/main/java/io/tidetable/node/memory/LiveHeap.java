@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * The heap that outlasts collections, without the scratch data of running records. If that counted, reading a batch could make
@@ -28,14 +29,19 @@ final class LiveHeap {
     }
 
     /** @param ballastBytes what is only held to make the heap grow */
-    static synchronized long bytes(long ballastBytes) {
-        long scratch = RecordScratch.takePeakBytes() + ballastBytes;
-        return POOLS.stream().mapToLong(pool -> pool.measure(scratch)).sum();
+    static synchronized long bytes(LongSupplier ballastBytes) {
+        long recordBytes = RecordScratch.takePeakBytes();
+        return POOLS.stream()
+                .mapToLong(pool -> pool.measure(recordBytes, ballastBytes))
+                .sum();
     }
 
-    private long measure(long latestScratchBytes) {
-        scratchBytes = Math.max(scratchBytes, latestScratchBytes);
+    private long measure(long recordBytes, LongSupplier ballastBytes) {
+        // The ballast may grow, or be dropped, while the pool is asked.
+        long ballastBefore = ballastBytes.getAsLong();
         long found = pool.getCollectionUsage().getUsed();
+        long latestScratchBytes = recordBytes + Math.max(ballastBefore, ballastBytes.getAsLong());
+        scratchBytes = Math.max(scratchBytes, latestScratchBytes);
         if (found != collectedBytes) {
             collectedBytes = found;
             // Scratch may have been garbage, so it only excuses a rise.
