@@ -244,4 +244,5 @@ Each page records one decision or check: the problem, the options with their num
 - [Review of the tests that changed for 0.8.0](review-of-changed-tests-0.8.md). The tests that changed for 0.8.0.
 - [The first checks of 0.9.0](first-checks-of-0.9.md). The fixes of known losses.
 - [The second checks of 0.9.0](second-checks-of-0.9.md). The beat, witnesses, windows and watches.
+- [The third checks of 0.9.0](third-checks-of-0.9.md). Deputies, the early fence and restarts, under faults.
 - [The third checks of 0.9.0: joins, histories, indexes and derived tables](third-checks-of-0.9-features.md). Joins, histories, indexes and derived tables.
