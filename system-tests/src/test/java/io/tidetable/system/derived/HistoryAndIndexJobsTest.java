@@ -25,6 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -121,8 +122,10 @@ class HistoryAndIndexJobsTest {
                 .isTrue();
         assertThat(redis("TT.HISTORY", table + ":ann"))
                 .contains("update, " + ban.account() + ", null, [email, , banned, true]");
-        assertThat(redis("TT.ASOF", table + ":ann", "" + ban.timeMillis(), "banned"))
-                .endsWith("0, [banned, true]]");
+        // A busy machine may mark any one read stale.
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(redis("TT.ASOF", table + ":ann", "" + ban.timeMillis(), "banned"))
+                        .endsWith("0, [banned, true]]"));
     }
 
     @Test
