@@ -33,7 +33,7 @@ class GoldenFormatsTest {
             If you have added something, mark it @Since a later format. If Format has none, add one.
             If you have changed a layout that is written by hand, keep writing the old one while %2$s is active.
             If you have only renamed something, change the name in %5$s. Never change a type, an order, a tag or bytes there.
-            "Changing a format" in docs/upgrading.md has the steps.
+            docs/contributing/formats.md has the steps.
             """;
 
     @TempDir
