@@ -28,7 +28,7 @@ a plan needs all of those very ids. Options that were weighed on paper, not buil
 Ratis's servers do not check the addressee, and the design notes measured slower failover with gRPC than with Netty. The
 transport interface is four calls, and the regroup needs a port with TLS anyway. One blocking port now carries both.
 
-Reading Ratis's source for this found more to guard against; `docs/control-log.md` lists it all. One is a safety fault in
+Reading Ratis's source for this found more to guard against; `docs/contributing/control-log.md` lists it all. One is a safety fault in
 `LogAppenderDefault`: a follower answers a heartbeat with the end of its own log, and the leader takes that as replicated.
 It happens in an ordinary test. After a partition healed, the leader of term 3 sent a heartbeat that checked index 3, and both
 followers from the minority answered with next index 5, which covered an uncommitted entry of term 2. The transport now cuts

@@ -122,4 +122,4 @@ Sentences whose subject was unclear now name it.
 | `ChangeFeed` notes changes, sends them on, and also makes the records that remove expired rows. Its buffer `due` serves both for those records and for held changes. | The third job could stand alone, with a buffer of its own. |
 | *Watermark* is a producer's statement of freshness here, and event time in most other systems. | The glossary says so, but another word would be better. |
 | *Share* is a stream's part of an epoch, and also a node's part of the partitions. | The glossary has only the first. |
-| `docs/testing.md` and `docs/outside-check.md` give long runs by commit, and the Speed section of `docs/timers.md` has a command but no figure. | The commits stay until the runs are repeated, since without them the results would pass for this version's. |
+| `docs/contributing/testing.md` and `docs/contributing/outside-check.md` give long runs by commit, and the Speed section of `docs/timers.md` has a command but no figure. | The commits stay until the runs are repeated, since without them the results would pass for this version's. |

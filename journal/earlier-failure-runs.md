@@ -103,7 +103,7 @@ A smaller run on one machine had four followers, each with the same half gigabyt
 
 Seven machines with two processors, 256 partitions and 110,000 rows lost power three times under a fiftieth of Tidewater, on an earlier build. They committed again **14, 17 and 19 s** after the last process was started (target: 12).
 Of the 17 s, 5 went to starting the processes, 4 to founding the control group and electing, 1 to joining, and 7 to loading in cold code. No answer was wrong, but requests timed out meanwhile.
-In [the outside check](../docs/outside-check.md), with more on each machine, commits stop for 25 to 70 s.
+In [the outside check](../docs/contributing/outside-check.md), with more on each machine, commits stop for 25 to 70 s.
 
 ### Checkpoints follow what changed
 
@@ -185,7 +185,7 @@ With an eighth of the rows, 0.1 to 0.6% were stale, and none with [`commits-per-
 | import | 33 MB/s | 0 | 8.6, 19.8 ms |
 | scans | 91 MB/s | **23%** | **stale, 31 ms** |
 
-A scan keeps the old version of every row that changes, which lengthens epochs. These figures predate the rule for [background work](../docs/architecture.md#background-work). [The journal](background-work.md#measurements) has newer ones, from `bench/beside`.
+A scan keeps the old version of every row that changes, which lengthens epochs. These figures predate the rule for [background work](../docs/contributing/protocol.md#background-work). [The journal](background-work.md#measurements) has newer ones, from `bench/beside`.
 
 In `overload`, 30 million events a second are offered for two minutes, beside the requests of 0.25x.
 

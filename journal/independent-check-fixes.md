@@ -1,6 +1,6 @@
 # Causes and fixes of the outside check's findings
 
-The [outside check](../docs/outside-check.md) found these in the first release. The simulator had missed each, because it has no
+The [outside check](../docs/contributing/outside-check.md) found these in the first release. The simulator had missed each, because it has no
 Kafka, no client library, no restore, and workers without number.
 
 ## A new dead letter replaced a restored one

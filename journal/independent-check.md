@@ -3,7 +3,7 @@
 ## Method
 
 The checker in `faults/` was written from the documents alone, by a model that wrote none of the product and did not read its source.
-[outside-check.md](../docs/outside-check.md) describes the load and the checks.
+[outside-check.md](../docs/contributing/outside-check.md) describes the load and the checks.
 
 It ran on one shared machine through `faults/run`, and on seven two-core virtual machines with TLS and an eighth for the clients.
 The load is light: about 700 events, 120 updates and 150 reads a second on 206 rows. Checkpoints came every 1 to 20 s, so
@@ -172,7 +172,7 @@ One more run, of `2690911` on seven processes with TLS, passed every drill, a re
 | finding | state |
 | --- | --- |
 | In an earlier run, three nodes were noted as gone after a pause. Its logs and command are lost. | **Unexplained.** No process exited by itself in the runs above, with 22 pauses. A run's record now names such a process and its exit code. |
-| After a pause of over 60 s, Ratis closes its server. Three voters did so at once, and the cluster had to found a new generation of the control log. | It came back by itself in 5 s. That way needs [every voter](../docs/control-log.md#when-no-quorum-is-left), so with a further one down it should wait, which was not tried. |
+| After a pause of over 60 s, Ratis closes its server. Three voters did so at once, and the cluster had to found a new generation of the control log. | It came back by itself in 5 s. That way needs [every voter](../docs/contributing/control-log.md#when-no-quorum-is-left), so with a further one down it should wait, which was not tried. |
 | **The check of P6 missed a node that marks reads 78 ms late**, at 1,053 ms. When epochs stall, most readers are waiting for the silent node, so few reads fell near the limit. | Sentries now read through that moment. The same mutant and faults then gave 16 violations. In the product's own runs, the oldest unmarked read of the three records measured lacked a write acknowledged 947 ms before. |
 | Under faults, unmarked reads lack events that were *sent* up to 10.7 s before, and acknowledged later. `bench` was reported to have seen one of 1,053 ms, whose record is lost too. | No violation is shown, since P6 counts from arrival. The longest waited in a paused node's socket. But some, of up to 5.2 s, had gone to the HTTP port of a node that ran throughout. That port is a client, which may try other nodes, and its waiting does not make reads stale. |
 
@@ -206,7 +206,7 @@ With three machines lost, one run refused four of the 206 rows, and every row th
 | **Reads were not marked stale while producers were 109 s behind.** After an outage, `bench`'s producers had 2.8 million events to catch up, and were being committed epoch by epoch. About 2,900 reads in three epochs were unmarked. [The manual](../docs/clients.md) says that they are stale until the producer has caught up. | Changed in `44fe15a`. A node forgot a producer's lag once all batches that it held of the stream had committed, and after a late epoch the next tick comes before the next batch. A simulator script with one late epoch gave 959 ms of unmarked reads, and none without it. |
 | **The checker printed `held` for that run.** `bench` lists old reads apart from wrong answers, and the checker read only the latter. | An old read now fails a run, and that record with it. Earlier runs may have hidden the same. The run of `b7664e2` had no old read. |
 | **Faults still come faster than these machines recover.** Under A on `44fe15a`, three power cuts of all and the faults between them left about 20 epochs in 175 s. `bench`'s rate then fell by a tenth, so two of its 20 producers seem to have given up after 120 s, though other streams committed in that time. Under B nothing committed for 123 s, across the `dice` drill's halt and two power cuts of all. In both runs `bench`'s rows and old reads went unchecked. | Open, as in the third round. The cluster came back by itself, and every other answer was right. The likely cause is that the machines slowed down: from run to run, a node took a median of 3.8, 4.8, 5.4 and 5.6 s from its start to listening. `44fe15a` changes only when reads are stale, but the two commits were not run alternately. |
-| In that run the `dice` drill was failed at the moment that the faults ended. `faults/record` gives a drill that has already waited two minutes none of the two that [the manual](../docs/outside-check.md#on-separate-machines) allows from then. | Open: the checker is stricter than it says. It was not changed, and the run failed anyway. |
+| In that run the `dice` drill was failed at the moment that the faults ended. `faults/record` gives a drill that has already waited two minutes none of the two that [the manual](../docs/contributing/outside-check.md#on-separate-machines) allows from then. | Open: the checker is stricter than it says. It was not changed, and the run failed anyway. |
 | In the last run, unmarked reads of three epochs lacked events that `bench` had sent 1,005, 1,017 and 1,054 ms before. All its rows were right. Its producers were up to 99 s behind, and those reads were all marked. | Open. The servers and the clients' machine had no processor time to spare. The way to a node may have taken more than the 25 ms allowed for it, which cannot be seen from outside. It misses the service level, which counts from sending. |
 
 ### Does the manual's P6 still say what the design promised?

@@ -69,7 +69,7 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | C12 | A timer starves other due work | Does not happen. On five nodes, other timers fired beside 400,000 that set themselves again, also when they overflowed a round. | |
 | C13 | Over 30,000 streams hold the watermark | A delay that the manual states (read). | |
 | C14 | `restore` calls kept rows expired | Fixed. The moving partition was not tried. | `RestoredLifetimesTest` |
-| C15 | Assumptions about Ratis | All but one have a test. | [Control log](../docs/control-log.md) |
+| C15 | Assumptions about Ratis | All but one have a test. | [Control log](../docs/contributing/control-log.md) |
 
 ## Tests that proved less than they seemed to
 

@@ -4,7 +4,7 @@
 
 A model that stressed real processes of cfb39775 found that the worst faults are machines that work badly, but work on. The simulator had few of those, and measured no updates. A fence was also free in it, although a failover's record holds a real protocol thread for 30 to 175 ms. A design that fences sooner would have looked better there than it is.
 
-So `simulator/simulate weather` now has sick machines, costly records, stalled hosts and slow senders, and seeds draw the sicknesses too. The product did not change. [Testing](../docs/testing.md#simulated-measurements) explains the kinds, settings and columns.
+So `simulator/simulate weather` now has sick machines, costly records, stalled hosts and slow senders, and seeds draw the sicknesses too. The product did not change. [Testing](../docs/contributing/testing.md#simulated-measurements) explains the kinds, settings and columns.
 
 ## Today's figures
 

@@ -8,7 +8,7 @@ The search for one update or timer that makes too much also ended at a partition
 
 ## The design
 
-Five things grow with the work: a sender's outbox, the changes that a task has noted, a receiver's blocks, one partition's sorted input, and lineage. Each is now handled a part at a time, and the rest waits in one temporary file of the epoch. [The architecture page](../docs/architecture.md#large-epochs) names the classes.
+Five things grow with the work: a sender's outbox, the changes that a task has noted, a receiver's blocks, one partition's sorted input, and lineage. Each is now handled a part at a time, and the rest waits in one temporary file of the epoch. [The architecture page](../docs/contributing/protocol.md#large-epochs) names the classes.
 
 | question | chosen | the other way, and why not |
 | --- | --- | --- |

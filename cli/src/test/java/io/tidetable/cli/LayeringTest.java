@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The layers of docs/architecture.md. The simulator and the example jobs are held to theirs by their poms. */
+/** The layers of CONTRIBUTING.md. The simulator and the example jobs are held to theirs by their poms. */
 class LayeringTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())

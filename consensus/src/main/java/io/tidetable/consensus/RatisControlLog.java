@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** The control log on embedded Apache Ratis. Every node runs one; see docs/control-log.md. */
+/** The control log on embedded Apache Ratis. Every node runs one; see docs/contributing/control-log.md. */
 public final class RatisControlLog implements ControlLog.Owned {
     private final Consumer<Throwable> onFatal;
     private final Leadership leadership = new Leadership();

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** The command line; see {@code docs/testing.md}. */
+/** The command line; see {@code docs/contributing/testing.md}. */
 public final class Simulator {
     private static final String USAGE = """
             usage: simulate run FIRST COUNT [THREADS [MOST_FAILURES]]   runs that range of seeds

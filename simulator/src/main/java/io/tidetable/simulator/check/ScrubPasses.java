@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * pace, what it has read. That counts only up to the size of the files that it began with, so later writes buy it no time.
  */
 public final class ScrubPasses {
-    /** The pace and the rest that docs/storage.md promises. They are not taken from the product, so that a change there shows. */
+    /** The pace and the rest that docs/contributing/storage.md promises. They are not taken from the product, so that a change there shows. */
     private static final int RATE_DIVISOR = 16;
 
     private static final long REST_NANOS = 10 * SECOND;
