@@ -5,6 +5,8 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.log.LogCheck;
+import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;

@@ -1,5 +1,6 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.log.Position;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;

@@ -3,6 +3,7 @@ package io.tidetable.kafka.source;
 import io.tidetable.kafka.common.ReadingState;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.log.Position;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import java.util.Collection;

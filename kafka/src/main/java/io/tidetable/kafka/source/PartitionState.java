@@ -1,5 +1,10 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.log.EpochHistory;
+import io.tidetable.kafka.log.LastKeys;
+import io.tidetable.kafka.log.Position;
+import io.tidetable.kafka.log.ReadTail;
+import io.tidetable.kafka.log.RecordFingerprint;
 import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;

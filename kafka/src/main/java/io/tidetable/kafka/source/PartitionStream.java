@@ -4,6 +4,8 @@ import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.kafka.log.LogCheck;
+import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.OversizedRecord;
 import io.tidetable.kafka.record.RecordDecoder;

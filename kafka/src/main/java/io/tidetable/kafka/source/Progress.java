@@ -1,6 +1,7 @@
 package io.tidetable.kafka.source;
 
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.log.Position;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.ArrayDeque;
 import java.util.Deque;

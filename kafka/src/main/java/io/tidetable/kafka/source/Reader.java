@@ -4,6 +4,8 @@ import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.Leniency;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.log.LogCheck;
+import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.survey.FetchAnswers;
 import java.nio.ByteBuffer;

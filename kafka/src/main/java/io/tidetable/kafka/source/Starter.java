@@ -7,6 +7,7 @@ import io.tidetable.kafka.common.ReadingState;
 import io.tidetable.kafka.common.Start;
 import io.tidetable.kafka.common.StreamStates;
 import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;

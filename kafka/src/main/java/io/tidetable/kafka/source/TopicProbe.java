@@ -5,6 +5,7 @@ import io.tidetable.kafka.common.RegistrySettings;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Start;
 import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.registry.SchemaRegistry;
 import io.tidetable.wire.Reply;
 import java.net.InetSocketAddress;

@@ -6,8 +6,14 @@ import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidetable.kafka.source.LogCheck.State;
-import io.tidetable.kafka.source.LogCheck.Verdict;
+import io.tidetable.kafka.log.CompactedLog;
+import io.tidetable.kafka.log.LastKeys;
+import io.tidetable.kafka.log.LogCheck;
+import io.tidetable.kafka.log.LogCheck.State;
+import io.tidetable.kafka.log.LogCheck.Verdict;
+import io.tidetable.kafka.log.Position;
+import io.tidetable.kafka.log.ReadTail;
+import io.tidetable.kafka.log.RecordFingerprint;
 import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;

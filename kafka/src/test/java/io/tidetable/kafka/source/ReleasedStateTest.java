@@ -2,6 +2,7 @@ package io.tidetable.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.wire.batch.StreamState;
 import java.util.HexFormat;

@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import io.tidetable.kafka.record.InflatedRecords;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
@@ -12,8 +12,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param narrow whether the checksum is the short one that release 0.6.0 stored
  */
-record RecordFingerprint(long offset, int checksum, boolean narrow) {
-    static RecordFingerprint of(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+public record RecordFingerprint(long offset, int checksum, boolean narrow) {
+    public static RecordFingerprint of(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         var crc = new CRC32C();
         crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, record.timestamp()));
         if (record.key() != null) crc.update(record.key().duplicate());

@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import java.util.Optional;
 
@@ -10,9 +10,9 @@ import java.util.Optional;
  * @param epoch that of the last record read, or a later one
  * @param ended its leader epoch is -1 if no epoch is known to have ended
  */
-record EpochHistory(int epoch, Position ended) {
+public record EpochHistory(int epoch, Position ended) {
 
-    EpochHistory with(int leaderEpoch, long offset) {
+    public EpochHistory with(int leaderEpoch, long offset) {
         if (leaderEpoch == epoch) return this;
         return new EpochHistory(leaderEpoch, epoch >= 0 && leaderEpoch > epoch ? new Position(epoch, offset) : ended);
     }
@@ -22,7 +22,7 @@ record EpochHistory(int epoch, Position ended) {
      *
      * @param end of the leader's last epoch that is no later than the reader's
      */
-    Optional<EpochHistory> partingAt(Position end) {
+    public Optional<EpochHistory> partingAt(Position end) {
         boolean unknown = end.leaderEpoch() >= 0
                 && (end.leaderEpoch() < ended.leaderEpoch()
                         || (end.leaderEpoch() == ended.leaderEpoch() && end.offset() > ended.offset()));

@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,13 +12,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param entries newest first. Two keys with one hash count as one, which can only cost a proof.
  */
-record LastKeys(List<Entry> entries) {
-    record Entry(int keyHash, RecordFingerprint record) {}
+public record LastKeys(List<Entry> entries) {
+    public record Entry(int keyHash, RecordFingerprint record) {}
 
-    static final LastKeys NONE = new LastKeys(List.of());
+    public static final LastKeys NONE = new LastKeys(List.of());
 
     /** They take about half of a stream's state. */
-    static final int KEYS = 32;
+    public static final int KEYS = 32;
 
     /** @param records the next that were read */
     LastKeys with(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {

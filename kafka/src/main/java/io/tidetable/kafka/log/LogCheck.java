@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,8 +10,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * Finds out whether a partition's log is still the one that was read, by fetching the last record that was read again. It does so
  * whenever the log may have been replaced: at a start, after a silence of the broker, and under a new leader. One thread.
  */
-final class LogCheck {
-    enum State {
+public final class LogCheck {
+    public enum State {
         /** Or all that was read has expired, so that the log begins where the reading stands. */
         SAME,
         DUE,
@@ -23,7 +23,7 @@ final class LogCheck {
     }
 
     /** What a log that lacks the last record that was read says about being the same. */
-    enum Evidence {
+    public enum Evidence {
         /** It has another of the tail's records. */
         FOR,
         /** It has a record that the tail {@link ReadTail#excludes excludes}. */
@@ -50,28 +50,28 @@ final class LogCheck {
      * @param compare asks the brokers
      * @param readsUnverified whether a log without any evidence counts as the same
      */
-    LogCheck(Function<ReadTail, Evidence> compare, boolean readsUnverified) {
+    public LogCheck(Function<ReadTail, Evidence> compare, boolean readsUnverified) {
         this.readsUnverified = readsUnverified;
         this.compare = compare;
     }
 
-    State state() {
+    public State state() {
         return state;
     }
 
-    void startFrom(ReadTail stored) {
+    public void startFrom(ReadTail stored) {
         tail = stored;
         state = stored.last().isEmpty() ? State.SAME : State.DUE;
     }
 
     /** @param read ends with that record */
-    void onRead(ReadTail read, ConsumerRecord<?, ?> last) {
+    public void onRead(ReadTail read, ConsumerRecord<?, ?> last) {
         tail = read;
         leaderEpoch = epochOf(last);
     }
 
     /** The offset that the consumer must go back to, if a check begins now. */
-    OptionalLong begin(long silencesSoFar) {
+    public OptionalLong begin(long silencesSoFar) {
         if (state == State.SAME && silencesSoFar != silences) startFrom(tail);
         silences = silencesSoFar;
         if (state != State.DUE) return OptionalLong.empty();
@@ -80,7 +80,7 @@ final class LogCheck {
     }
 
     /** What to do with a fetch. */
-    enum Verdict {
+    public enum Verdict {
         APPLY,
         /** It brought nothing, as when other partitions filled the answer, or a new leader has yet to show all of its log. */
         FETCH_ON,
@@ -89,7 +89,7 @@ final class LogCheck {
     }
 
     /** @param nextOffset where the consumer stands after those records */
-    Verdict judge(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {
+    public Verdict judge(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {
         if (isFetching(nextOffset)) return Verdict.FETCH_ON;
         if (state == State.FETCHING) {
             boolean found = !records.isEmpty() && isFetching(records.getFirst().offset());
@@ -117,23 +117,23 @@ final class LogCheck {
         return record.leaderEpoch().orElse(-1);
     }
 
-    boolean isFetching(long offset) {
+    public boolean isFetching(long offset) {
         return state == State.FETCHING && tail.last().orElseThrow().offset() == offset;
     }
 
     /** The last record that was read has expired. */
-    void onExpired() {
+    public void onExpired() {
         unproven = true;
         state = State.SAME;
     }
 
     /** The log ends before the last record that was read. */
-    void onTooShort() {
+    public void onTooShort() {
         state = State.DIFFERENT;
     }
 
     /** Whether the reading has gone on after a check that found none of the last records that were read. Any thread. */
-    boolean isUnproven() {
+    public boolean isUnproven() {
         return unproven;
     }
 }

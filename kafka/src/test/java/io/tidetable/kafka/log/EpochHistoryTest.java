@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

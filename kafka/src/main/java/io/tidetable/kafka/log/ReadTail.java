@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
@@ -18,14 +18,14 @@ import org.apache.kafka.common.record.TimestampType;
  * @param whole whether no record was read after these, so that the next records can be added to them
  * @param appendedMillis the last record's timestamp if the broker's clock gave it, or else 0
  */
-record ReadTail(
+public record ReadTail(
         List<RecordFingerprint> recent,
         long datedFrom,
         long newestMillis,
         boolean whole,
         @Since(Format.V8) LastKeys keys,
         @Since(Format.V8) long appendedMillis) {
-    static final ReadTail NONE = new ReadTail(List.of(), Long.MAX_VALUE, 0, false, LastKeys.NONE, 0);
+    public static final ReadTail NONE = new ReadTail(List.of(), Long.MAX_VALUE, 0, false, LastKeys.NONE, 0);
 
     static final int RECENT_RECORDS = 8;
 
@@ -34,7 +34,7 @@ record ReadTail(
     }
 
     /** @param records the next that were read */
-    ReadTail with(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+    public ReadTail with(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
         if (records.isEmpty()) return this;
         List<RecordFingerprint> all = new ArrayList<>(whole ? recent : List.of());
         for (var record : lastOf(records)) all.add(RecordFingerprint.of(record));
@@ -50,16 +50,16 @@ record ReadTail(
     }
 
     /** For a reader that may see other records than the one before it did. Only the last record still says anything. */
-    ReadTail onlyLast() {
+    public ReadTail onlyLast() {
         return new ReadTail(last().stream().toList(), NONE.datedFrom, 0, false, LastKeys.NONE, 0);
     }
 
-    ReadTail withFewerKeys() {
+    public ReadTail withFewerKeys() {
         return new ReadTail(recent, datedFrom, newestMillis, whole, keys.newerHalf(), appendedMillis);
     }
 
     /** Whether that record is sure to be of the log that was read. A restore comes after the last record's append. */
-    boolean vouchesFor(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    public boolean vouchesFor(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         return includes(record)
                 || keys.includes(record)
                 || (isBrokersTime(record) && record.timestamp() <= appendedMillis);
@@ -69,12 +69,12 @@ record ReadTail(
         return record.timestampType() == TimestampType.LOG_APPEND_TIME;
     }
 
-    boolean includes(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    public boolean includes(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         return recent.stream().anyMatch(read -> read.matches(record));
     }
 
     /** Whether that record cannot be of the log that was read. */
-    boolean excludes(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    public boolean excludes(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         if (recent.isEmpty() || record.offset() > recent.getLast().offset()) return false;
         return record.offset() >= recent.getFirst().offset()
                 ? !includes(record)

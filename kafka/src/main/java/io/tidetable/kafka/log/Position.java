@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -16,40 +16,40 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param leaderEpoch an epoch by whose end the log reached the offset, or -1
  * @param offset that of the next record to read
  */
-record Position(int leaderEpoch, long offset) {
+public record Position(int leaderEpoch, long offset) {
     private static final long OFFSETS = 10_000_000_000_000L;
     private static final long LEADER_EPOCHS = 900_000;
 
-    Position {
+    public Position {
         if (offset >= OFFSETS || leaderEpoch >= LEADER_EPOCHS)
             throw new IllegalArgumentException("offset " + offset + " in leader epoch " + leaderEpoch
                     + " is past the limits of " + OFFSETS + " and " + LEADER_EPOCHS + ": use a new topic");
     }
 
-    static Position of(long streamOffset) {
+    public static Position of(long streamOffset) {
         return new Position((int) (streamOffset / OFFSETS) - 1, offsetIn(streamOffset));
     }
 
-    static long offsetIn(long streamOffset) {
+    public static long offsetIn(long streamOffset) {
         return streamOffset % OFFSETS;
     }
 
-    long streamOffset() {
+    public long streamOffset() {
         return (leaderEpoch + 1) * OFFSETS + offset;
     }
 
     /** A start has the epoch that led when it was chosen, so the records after it may have older ones. */
-    Position advance(long nextOffset, Optional<Integer> recordsEpoch) {
+    public Position advance(long nextOffset, Optional<Integer> recordsEpoch) {
         return new Position(Math.max(leaderEpoch, recordsEpoch.orElse(-1)), nextOffset);
     }
 
     /** Back at the offset from which Kafka's log differs from what was read. Only a later leader can have cut it there. */
-    Position divergeAt(long firstLost) {
+    public Position divergeAt(long firstLost) {
         return new Position(leaderEpoch + 1, firstLost);
     }
 
     /** Given the epoch, a consumer asks the leader whether its log still reaches the offset, before it fetches. */
-    OffsetAndMetadata forSeek() {
+    public OffsetAndMetadata forSeek() {
         return new OffsetAndMetadata(offset, Optional.of(leaderEpoch).filter(epoch -> epoch >= 0), "");
     }
 }

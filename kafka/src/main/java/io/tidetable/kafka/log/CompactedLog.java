@@ -1,4 +1,4 @@
-package io.tidetable.kafka.source;
+package io.tidetable.kafka.log;
 
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -8,7 +8,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * A log from which compaction may have removed the last records that were read. A restored log is the old one up to some offset, and
  * another one from there on. So if the last record that is left below the reading's place was read, so were all before it.
  */
-interface CompactedLog {
+public interface CompactedLog {
     /** The first record from that offset on, if it lies before {@code end}. It is valid until the next call. */
     Optional<ConsumerRecord<ByteBuffer, ByteBuffer>> first(long from, long end);
 
