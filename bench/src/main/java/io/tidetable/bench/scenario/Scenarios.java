@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The scenarios of docs/failure-scenarios.md. */
+/** The scenarios of docs/contributing/testing.md. */
 public final class Scenarios {
     private static final int FAULT_SECOND = 15;
     private static final int GROWTH_SECONDS = 10;
