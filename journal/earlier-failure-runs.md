@@ -54,7 +54,7 @@ Each figure is from one run, shorter than the three minutes that a claim about t
     taskset -c 8-15 bin/tidetable scenario dead-node --server-cores 0-7 --seconds 35
 
 **On a good host a dead node or controller stops epochs for 1.6 s at most, and a silent one for about 2 s. On a crowded host every target for epochs can be missed.** All runs are here, and misses are in bold.
-These runs lack the wait for the lost node to [lose its read lease](../docs/guarantees.md#rules). That holds the updates of its partitions until 0.7 s after it was last heard, or after a new controller was elected. It holds an epoch only while reads stay fresh.
+These runs lack the wait for the lost node to [lose its read lease](../docs/contributing/protocol.md#rules). That holds the updates of its partitions until 0.7 s after it was last heard, or after a new controller was elected. It holds an epoch only while reads stay fresh.
 A run counts as crowded if the load generator needed 44% of its cores or more, where it usually needs 34 to 40%. In most of those, reads were stale before the fault.
 
 | | load | longest time without a new epoch, s | the same on a crowded host | target | read p99 of the worst second, all keys, ms | the same, crowded | three copies again, s |
