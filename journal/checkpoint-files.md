@@ -67,3 +67,8 @@ A read of chosen fields did copy the whole row. Fields of a fixed size are now r
 2. Run [`dead-wide-node`](repair-by-copying.md#a-wide-node-dies) without a burst, and the case of a tenth of the rows active at 2 GB a node.
 3. Four large partitions are checkpointed at once under one pace, so each keeps its old versions and its second base four times as long. Try two.
 4. After a load or a takeover, a partition's next checkpoint is always a base. A delta would do if the replica kept its tombstones since the last recorded checkpoint.
+
+## The rule for sizing a disk
+
+- The manual gives a disk 4.5 times the rows. That is three copies, up to a third more for deltas, and an eighth again for file reuse. It adds the size of twelve partitions, whose bases may be replaced at once.
+- The manual's divisors for memory are the shares of `memory-limit` at which events stop (0.85), and at which rows begin to move to disk (0.68).

@@ -51,3 +51,10 @@ At 2x a second without checkpoints adds about a twentieth of the limit, so a slo
 | A larger `replay-debt` | Every restart of all nodes would take longer, and the slow seconds would still have checkpoints. |
 
 **The cost.** The debt at which checkpoints get their full pace is unchanged. But a cluster that is always busy now keeps more debt, by arithmetic 2.0 to 2.3 times the limit at 2x in place of 1.6. A restart of all its nodes replays that much more.
+
+## The finer rules in 0.9.0
+
+- A node writes checkpoints once it passes `replay-debt`, `checkpoint-age` or `lineage-size`. It writes at a 32nd of `bulk-rate` at first, and at the full rate from three times the limit. While its disk is slower than usual or epochs are long, the rate rises later, so that reads and updates go first.
+- It also writes them once lineage has added 32 chunks' worth of rows, or a 32nd of its rows if that is more. While any node has three times that, or three times `lineage-size`, bulk input waits, so that it cannot fill the disks. So a large import goes no faster than `bulk-rate` on each node. Each stream then gets one batch in every ten seconds.
+- A repair aims to end in 20 s, or in 60 s if it writes new checkpoints, and gets at least an eighth of `bulk-rate`.
+- From a memory pressure of 0.9, a node writes checkpoints one at a time and at the full rate, because a running checkpoint keeps old versions of rows.

@@ -151,3 +151,11 @@ One case is left: an owner falls silent after it has prepared an epoch, and befo
 | A prepared owner holds its reads until it hears the outcome | Every epoch would stall reads for as long as the slowest owner takes. |
 | Agree in a second round on when to show an epoch | It shrinks the window to a round trip, for a round more in every epoch. The epoch before turns stale a quarter of a second later anyway. |
 | **Wait until the owner is passed over** | About 0.7 s, with no promise lost. |
+
+## The finer rules in 0.9.0
+
+- `GatewayLimits` also has the limits past which a node only slows a connection down, and refuses nothing.
+- A row is *wide* if the declared sizes of the fields that you read add up to over 16 KiB. Many such rows turn out to be small. For each of those that a connection has just read, it may read one wide row outside the limit.
+- Among requests in flight and waiting replies, a read of many keys counts as several requests, and as 2,048 at most. Each row counts by its declared size, from an eighth of a request for 512 bytes or less to a whole request for 4 KiB or more.
+- An idle Redis connection is probed by TCP after two minutes, so that load balancers keep it.
+- While the cluster lags, a Java `sync()` waits four intervals and then for two more commits. It fails if one of those commits takes over six times the client's timeout.

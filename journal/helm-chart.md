@@ -14,3 +14,8 @@
 - **Volumes outlive their pods.** Deleting them on scaling in would turn one wrong number into the loss of several copies.
 
 `deploy/check-chart` passed with Kubernetes 1.34.3 and Helm 4.2. It is not part of CI, since it needs an image.
+
+## What the check covers
+
+- **No kubelet has run this chart.** deploy/check-chart installs it in a Kubernetes 1.34 control plane, at the `restricted` pod security level. It runs each pod from the image's files with a read-only root, and then replaces, removes and adds a node.
+- Scheduling, probes, DNS and real volumes are untested. The image was built with buildah, on Debian with a JDK in place of the default base.

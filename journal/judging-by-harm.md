@@ -135,3 +135,10 @@ Probes draw from the simulator's dice, so two scripts lost their luck. Both were
 | `WeatherTest` | It has its first assertions again, about one kill and the longest gap. With 40 producers, any kill hits one. The eight kills are kept beside that. Stale reads are also compared at `work=60`. At 80 a calm cluster has about 85% of them, so that comparison has failed once by chance. |
 | A member that always reports late | Such a member is now fenced. `LateMemberTest` runs the old script with limits so long that it is not. |
 | `SlowSyncsTest` | It is back with its four cases, from a trial sync to the verdict. `FencingTest` has a disk of 21 ms. |
+
+## The finer rules in 0.9.0
+
+- Nodes time each other's answers to updates. An answer is **late** if it takes over 20 ms. A node is blamed if its late answers, averaged over all its answers, come to over 8 ms, and to eight times as much as the other nodes'. So a disk whose syncs take a steady 21 ms is fenced, and so is one that takes 400 ms once in a while.
+- Nodes that are only somewhat slow are not fenced. Once they have held up busy epochs for 3 s, each node gets partitions and producers in proportion to its measured speed. Below two thirds, `status` notes `n3 has been slow at its tasks, and gets 60% of its usual work`. After a recovery the share grows back within 75 s.
+- A node is short of processor time after 1 s in which it waits for cores far longer than the others, uses no more of them, and epochs are late. It keeps pausing after 4 s with over 40 ms of pauses in each. Its tasks are late after 4 s of tasks that take over a third of an interval, with no extra load to explain it.
+- The time that a node stays out does not double if the node was out for less than that time. Within a minute of a restart, 12 s take the place of 60 s.

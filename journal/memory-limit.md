@@ -53,3 +53,11 @@ and the queues on the heap had the same sizes under any limit.
 | aim at a third, and shrink the queues in proportion below 3 GiB | 1,464 MiB, in one run of a minute |
 
 Only `-Xmx` is a hard bound, and a running JVM cannot lower it. At it a node exits, where one that overshoots a limit below its machine's size lives on.
+
+## The finer rules in 0.9.0
+
+- **The heap,** which holds request ids and waiting input. It counts as 3 GiB, or half the limit if that is less, however little is in use. If it grows larger, the excess counts too. The collector aims at 2 GiB, or a third of the limit if that is less.
+- **Room to recover a partition that has shrunk.** A recovery replays the partition from its last base checkpoint, and so passes through its largest size since then. A node reserves the largest such excess among its partitions. It frees that room with a new base once the partition has halved, or sooner if memory is short.
+- As it starts, a node takes the heap that it expects to need: 512 KiB for each of `partitions`, up to the collector's aim. Named jobs and `dev` take theirs only as they use it.
+- Fingerprints of idempotency keys take up to 5% of the limit, out of the last 15%, and add no pressure. Each takes about 27 bytes off the heap, at the owner and again at the standby. Within its lifetime, a key also takes 60 to 120 bytes of heap for its answer.
+- A survivor loads a lost node's partitions until it reaches `memory-limit` itself, or 85% of the heap. A node that is short of room loads one partition at a time, and frees its expired and deleted rows.

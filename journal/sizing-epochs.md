@@ -152,3 +152,12 @@ The two runs were half an hour apart. The mark follows the interval, so at 250 m
 
 Routing later or twice before the tick gained little. With the three taking turns by epoch in one run, the median time from tick to open was 12.1 ms for one pass at 0.8 of the interval,
 9.8 for one at 0.9, and 9.2 for passes at 0.75 and 0.94. The epochs took 234, 233 and 233 ms. Two passes mean half as many blocks again, so the one at 0.8 stays.
+
+## The finer rules in 0.9.0
+
+- Epochs of live input are sized to take up to four intervals while input waits, and one interval just after a fault. Epochs of bulk input are sized to take 0.6 of an interval, or 0.7 after 20 intervals without live input or updates.
+- The last quarter of `backlog-size` is reserved for streams that have less than their share. Shortly before a tick, a quarter of `range-size` starts a task.
+- A node keeps 8/3 of `epoch-size` of one shuffle in memory, and 256 MiB at most. Each cause of an overflow among a thousand records adds about twenty trial epochs.
+- An update other than a delete is refused as busy while the rows of uncommitted updates would fill a quarter of the node's free memory. So saved updates fit even if the disk takes no rows.
+- An update whose change record is over 4 KiB is refused as busy while such records fill a quarter of the next epoch.
+- A long epoch could outlast the TTL of the rows that it writes, which would then expire before anyone could read them. So batch time does not count an epoch that spills and takes both over an interval and over 1% of the shortest TTL. Batch time then runs 5% fast until it has caught up with the clocks.

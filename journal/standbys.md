@@ -86,3 +86,10 @@ With real nodes, after a kill, a checkpoint of 497 MB loaded in 952 ms on one wo
 cores that other work had filled showed no gain, at 1,371 and 1,658 ms. With a standby they were served after 0.4 s, on those same cores.
 
 Lineage still replays on one core a partition. A digest depends on the order of the records, and released lineage must give the same digests, so it cannot be split by key.
+
+## The finer rules in 0.9.0
+
+- While a node is short of processor time, its standbys keep only their newest epoch. A read of several keys that needs an earlier epoch from one of them starts again at the newer epoch. Standbys still keep an epoch that a snapshot has pinned, and all readable epochs if you have raised `readable-epochs`.
+- Standbys never take room from data. A node drops them at a memory pressure of 0.9, and rebuilds them below 0.8 if they fit. Both figures leave out the rows that the node could still move to disk, so a node moves rows before it drops a standby.
+- A client asks the standby if the owner has not answered for 10 ms, or for four times the client's median latency if that is more. That applies to one read in twenty at most, or to all reads of an owner that stays late.
+- For moving rows to disk, a standby's rows count as eight times as old. From a pressure of 0.95 on, an epoch spills each row once it has used it.
