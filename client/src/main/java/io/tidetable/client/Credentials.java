@@ -1,6 +1,6 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.TextFile;
+import io.tidetable.wire.text.TextFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.Varint;
 import java.util.Arrays;

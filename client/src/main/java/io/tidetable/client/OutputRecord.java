@@ -1,9 +1,9 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.catalog.Outputs;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package io.tidetable.client;
 
 import io.tidetable.client.json.JsonText;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.ListText;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.text.ListText;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,10 +2,10 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Projection;
 import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.jobs.Lapse;
 import io.tidetable.wire.names.FormerName;

@@ -2,10 +2,10 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.ListText;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.text.ListText;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

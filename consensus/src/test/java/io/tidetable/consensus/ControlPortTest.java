@@ -13,7 +13,7 @@ import io.tidetable.consensus.net.Kind;
 import io.tidetable.consensus.net.PooledDialer;
 import io.tidetable.consensus.net.Sockets;
 import io.tidetable.core.spi.storage.DamageLog;
-import io.tidetable.wire.Release;
+import io.tidetable.wire.upgrade.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -9,7 +9,7 @@ import io.tidetable.api.Job;
 import io.tidetable.api.Table;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.RowUpdate;
-import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.catalog.WatchDates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

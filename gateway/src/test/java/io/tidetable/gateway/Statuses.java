@@ -1,9 +1,9 @@
 package io.tidetable.gateway;
 
-import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobStatus;
+import io.tidetable.wire.upgrade.Release;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.List;

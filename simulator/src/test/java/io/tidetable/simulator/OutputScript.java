@@ -2,9 +2,9 @@ package io.tidetable.simulator;
 
 import io.tidetable.simulator.job.Announcements;
 import io.tidetable.simulator.job.Extra;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.Outputs;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -14,6 +14,7 @@ import io.tidetable.wire.names.WindowField;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The schemas that a cluster knows. Tables, sources and fields are numbered by position. They are only ever appended,
@@ -80,7 +81,7 @@ public record Catalog(
      * @param size the most bytes of a string or bytes field, or the length of a float vector
      * @param least the lowest value that an event may give an integer
      * @param required whether an event must name this field
-     * @param mostItems if above 0, the field is a string that holds a {@link ListText} of up to that many items
+     * @param mostItems if above 0, the field is a string that holds a {@code ListText} of up to that many items
      * @param mostItemBytes the most bytes of one of those items
      */
     public record Field(
@@ -248,7 +249,6 @@ public record Catalog(
 
     /** The names that the job has given, without those that every job has or that the engine makes up. */
     public JobNames names() {
-
         return new JobNames(
                 version,
                 true,
@@ -256,12 +256,18 @@ public record Catalog(
                         .map(Table::name)
                         .filter(name -> !isBuiltIn(name) && !showsAClock(name))
                         .toList(),
-                Outputs.names(this),
+                outputNames(),
                 sources.stream()
                         .filter(source -> source.live() && source.kind() instanceof SourceKind.Declared)
                         .map(Source::name)
                         .toList(),
                 feeds().followed().stream().map(Feed::output).toList());
+    }
+
+    public List<String> outputNames() {
+        return tables.stream()
+                .flatMap(table -> table.kind() instanceof TableKind.Log log ? Stream.of(log.output()) : Stream.empty())
+                .toList();
     }
 
     /** The tables that show watermarks. Clients look in main first, so no other job may declare a table with the name of one of main's. */

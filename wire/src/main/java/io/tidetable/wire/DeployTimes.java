@@ -5,7 +5,7 @@ import java.util.Map;
 /**
  * The times that deploys have fixed, all in batch time.
  *
- * @param watches by table: its {@link WatchDates date}
+ * @param watches by table: its date
  * @param outputFloors by an output's table: its {@link io.tidetable.wire.catalog.OutputFloors floor}
  * @param formerLifetimeMillis the shortest lifetime that a deploy has lengthened or taken away, or 0. Rows keep the deadlines
  *     that they were written with, so some may still have it.

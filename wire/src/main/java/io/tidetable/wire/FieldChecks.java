@@ -1,6 +1,7 @@
 package io.tidetable.wire;
 
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.text.ListText;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;

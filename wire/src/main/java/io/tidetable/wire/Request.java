@@ -398,7 +398,7 @@ public sealed interface Request {
     }
 
     /**
-     * Some records of one shard of an {@link Outputs output}, from its owner. Answered by {@link Reply.OutputSlice}.
+     * Some records of one shard of an output, from its owner. Answered by {@link Reply.OutputSlice}.
      *
      * @param fromEpoch records of earlier epochs are left out
      * @param offset the number of the first record that is wanted, or {@link #OLDEST}

@@ -155,7 +155,7 @@ public final class RowUpdateReader {
     public void check(Catalog catalog) {
         RowUpdate.checkKey(catalog, table(), keyLength());
         Catalog.Table table = catalog.tables().get(table());
-        if (Outputs.isLog(table.name())) throw new MalformedException("only the job can write to an output");
+        if (table.kind() instanceof TableKind.Log) throw new MalformedException("only the job can write to an output");
         if (!delete() && TableKind.holdsPanes(table.name()))
             throw new MalformedException("only its window can change a row of '" + table.name() + "'");
         if (table.kind() instanceof TableKind.Derived derived && !(delete() && derived instanceof TableKind.History))

@@ -101,12 +101,13 @@ public record TimerDates(Kind kind, Map<String, Long> byTimer, long allMillis, l
     }
 
     /**
-     * A deploy's catalog as it takes effect, with its {@link WatchDates} and those of its histories too.
+     * A deploy's catalog as it takes effect, with its {@code WatchDates} and those of its histories too.
      *
      * @param timeMillis the batch time of the last epoch that committed before it
      */
     public static Catalog dated(Catalog undated, long timeMillis) {
-        Catalog catalog = WatchDates.dated(undated, timeMillis)
+        DeployTimes times = undated.times();
+        Catalog catalog = undated.withTimes(times.withWatches(dated(times.watches(), timeMillis)))
                 .declaring(draft -> draft.derivations = draft.derivations.dated(timeMillis));
         if (!areIn(catalog)) return catalog;
         TimerDates before = in(catalog);
@@ -115,7 +116,7 @@ public record TimerDates(Kind kind, Map<String, Long> byTimer, long allMillis, l
                 .into(catalog);
     }
 
-    static Map<String, Long> dated(Map<String, Long> undated, long timeMillis) {
+    private static Map<String, Long> dated(Map<String, Long> undated, long timeMillis) {
         Map<String, Long> dates = new TreeMap<>(undated);
         dates.replaceAll((name, date) -> date == UNDATED ? timeMillis : date);
         return dates;

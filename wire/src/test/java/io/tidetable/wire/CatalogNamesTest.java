@@ -2,6 +2,7 @@ package io.tidetable.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.wire.catalog.Outputs;
 import org.junit.jupiter.api.Test;
 
 /** The tables in which records wait, of tables that a job has named like a prefix. */

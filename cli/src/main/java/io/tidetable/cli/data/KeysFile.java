@@ -4,7 +4,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.tools.text.Printable;
-import io.tidetable.wire.TextFile;
+import io.tidetable.wire.text.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.tidetable.consensus.net;
 
-import io.tidetable.wire.Release;
+import io.tidetable.wire.upgrade.Release;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;

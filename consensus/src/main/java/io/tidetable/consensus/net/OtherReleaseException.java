@@ -1,6 +1,6 @@
 package io.tidetable.consensus.net;
 
-import io.tidetable.wire.Release;
+import io.tidetable.wire.upgrade.Release;
 import java.net.ProtocolException;
 
 /** The peer runs a release that this node cannot work with. */

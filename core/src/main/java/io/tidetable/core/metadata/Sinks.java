@@ -5,7 +5,7 @@ import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.SinkState;
 import java.util.List;
 import java.util.Optional;
@@ -81,7 +81,7 @@ public record Sinks(ClusterState state) {
     }
 
     private Stream<String> outputs() {
-        return Outputs.names(state.job().catalog()).stream();
+        return state.job().catalog().outputNames().stream();
     }
 
     private SinkState said(String output) {

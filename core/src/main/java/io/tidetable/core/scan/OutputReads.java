@@ -6,10 +6,10 @@ import io.tidetable.core.read.View;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.codec.MalformedException;
 
 /** Answers the readers of outputs from the newest committed epoch. It keeps nothing for them, so none can hold anything up. */

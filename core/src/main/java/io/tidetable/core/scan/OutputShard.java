@@ -2,10 +2,10 @@ package io.tidetable.core.scan;
 
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.spi.engine.Rows;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.Outputs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -15,7 +15,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Selection;
 import io.tidetable.wire.TopRows;
-import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.catalog.WatchDates;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;

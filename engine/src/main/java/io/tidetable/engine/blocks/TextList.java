@@ -5,7 +5,7 @@ import io.tidetable.api.Row;
 import io.tidetable.api.RowView;
 import io.tidetable.api.StringField;
 import io.tidetable.engine.store.RowEditor;
-import io.tidetable.wire.ListText;
+import io.tidetable.wire.text.ListText;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.plan.step.OutputLog;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import java.util.stream.IntStream;
 
 /** Wraps each of an output's records with the name of its shard, by which the shuffle then routes it. */

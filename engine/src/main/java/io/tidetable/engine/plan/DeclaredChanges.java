@@ -12,7 +12,7 @@ import io.tidetable.api.StringField;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.catalog.WatchDates;
 import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.Comparator;

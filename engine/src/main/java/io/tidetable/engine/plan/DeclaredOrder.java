@@ -2,7 +2,7 @@ package io.tidetable.engine.plan;
 
 import io.tidetable.engine.plan.step.OutputLog;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.catalog.WatchDates;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

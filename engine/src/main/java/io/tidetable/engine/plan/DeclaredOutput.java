@@ -4,7 +4,7 @@ import io.tidetable.api.Output;
 import io.tidetable.api.StringField;
 import io.tidetable.engine.plan.step.OutputLog;
 import io.tidetable.engine.plan.step.Step;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import java.time.Duration;
 
 /** An output as the job declared it: the schema of its records, and the table that keeps them. */

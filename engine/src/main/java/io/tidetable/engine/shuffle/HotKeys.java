@@ -2,8 +2,8 @@ package io.tidetable.engine.shuffle;
 
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.catalog.Outputs;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

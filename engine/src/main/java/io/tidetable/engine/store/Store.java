@@ -9,7 +9,7 @@ import io.tidetable.engine.spill.SpilledRecords;
 import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.engine.store.row.Version;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.kind.TableKind;
 import java.util.BitSet;
 import java.util.LinkedHashSet;

@@ -7,7 +7,7 @@ import io.tidetable.client.Selection;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.request.Operation;
 import io.tidetable.net.auth.Right;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

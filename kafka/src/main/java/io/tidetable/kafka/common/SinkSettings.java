@@ -2,7 +2,6 @@ package io.tidetable.kafka.common;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.SinkState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +62,7 @@ public record SinkSettings(
             String start = Objects.requireNonNullElse(values.remove(START), "");
             String skip = Objects.requireNonNullElse(values.remove(SKIP), "");
             String budget = Objects.requireNonNullElse(values.remove(BUDGET), "");
-            all.add(new SinkSettings(output, topic, start, skip, budget, values).checked(Outputs.names(catalog)));
+            all.add(new SinkSettings(output, topic, start, skip, budget, values).checked(catalog.outputNames()));
         });
         return all;
     }

@@ -2,7 +2,7 @@ package io.tidetable.kafka.sink;
 
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;

@@ -10,9 +10,9 @@ import io.tidetable.core.spi.input.Sources;
 import io.tidetable.kafka.common.StreamStates;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.SinkState;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -45,7 +45,7 @@ public record SinkResends(Tidetable cluster, String output) {
      */
     public static void run(Tidetable cluster, Set<String> sources, boolean confirmed) {
         JobSpec job = cluster.admin().job().job();
-        for (String output : Outputs.names(cluster.map().catalog()))
+        for (String output : cluster.map().catalog().outputNames())
             if (sources.contains(Outputs.PREFIX + output))
                 SinkState.topicOf(output, job)
                         .ifPresent(topic ->

@@ -7,7 +7,7 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.Predecessor;
 import java.time.Duration;
 import java.util.ArrayList;

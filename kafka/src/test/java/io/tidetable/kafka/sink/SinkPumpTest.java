@@ -9,7 +9,7 @@ import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.kafka.common.SinkSettings;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.Predecessor;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.tidetable.net.auth;
 
-import io.tidetable.wire.TextFile;
+import io.tidetable.wire.text.TextFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.tidetable.net.auth;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.kind.TableKind;
 import java.util.Locale;
 import java.util.regex.Matcher;

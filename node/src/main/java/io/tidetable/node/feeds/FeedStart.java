@@ -2,7 +2,7 @@ package io.tidetable.node.feeds;
 
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Tidetable;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import java.time.Duration;

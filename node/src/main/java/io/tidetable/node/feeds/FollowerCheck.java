@@ -5,7 +5,6 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.BrokenFeed;
 import io.tidetable.wire.catalog.FeedFit;
 import io.tidetable.wire.catalog.OutputFields;
@@ -31,7 +30,7 @@ final class FollowerCheck {
     static void require(NextVersion version, ClientOptions cluster) {
         if (version.previous().isEmpty()) return;
         var check = new FollowerCheck(version.previous().get(), version.catalog());
-        List<String> changed = Outputs.names(check.running).stream()
+        List<String> changed = check.running.outputNames().stream()
                 .filter(output -> check.changes(output) && !version.dropped().contains(BrokenFeed.dutyOf(output)))
                 .toList();
         if (changed.isEmpty()) return;

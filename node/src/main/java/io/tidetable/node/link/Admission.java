@@ -11,7 +11,7 @@ import io.tidetable.node.link.Handshake.Answer;
 import io.tidetable.node.link.Handshake.Hello;
 import io.tidetable.node.link.Handshake.Opening;
 import io.tidetable.node.link.Handshake.Welcome;
-import io.tidetable.wire.Release;
+import io.tidetable.wire.upgrade.Release;
 import java.util.Optional;
 
 /** The listener's side of the {@link Handshake}. It moves the connection to the event loop of its peer and traffic class. */

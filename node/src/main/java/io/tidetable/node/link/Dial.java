@@ -19,7 +19,7 @@ import io.tidetable.node.link.Handshake.Answer;
 import io.tidetable.node.link.Handshake.Hello;
 import io.tidetable.node.link.Handshake.Opening;
 import io.tidetable.node.link.Handshake.Welcome;
-import io.tidetable.wire.Release;
+import io.tidetable.wire.upgrade.Release;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;

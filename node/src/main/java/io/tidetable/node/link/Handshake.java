@@ -3,8 +3,8 @@ package io.tidetable.node.link;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.net.transport.Address;
-import io.tidetable.wire.Release;
 import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.upgrade.Release;
 import java.security.SecureRandom;
 import java.util.Optional;
 

@@ -1,12 +1,12 @@
 package io.tidetable.node.port;
 
 import io.netty.buffer.ByteBuf;
-import io.tidetable.wire.Release;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.frame.UpdateFrame;
+import io.tidetable.wire.upgrade.Release;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,11 +2,11 @@ package io.tidetable.node.port;
 
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Release;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.backup.BackupTask;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.kind.TableKind;
+import io.tidetable.wire.upgrade.Release;
 import java.util.Optional;
 
 /** Backups and erasures run in the client, and go by the catalog. An earlier release's client sees only the part that its format has. */

@@ -5,7 +5,7 @@ import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Right;
 import io.tidetable.storage.io.Durably;
 import io.tidetable.storage.io.Presence;
-import io.tidetable.wire.TextFile;
+import io.tidetable.wire.text.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,6 @@ import io.tidetable.client.Update;
 import io.tidetable.system.support.Run;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.frame.Rejected;
@@ -183,7 +182,7 @@ class SinkOutageTest extends KafkaFixture {
     }
 
     private static List<OutputRecord> keptRecords() {
-        return Outputs.names(client.map().catalog()).isEmpty()
+        return client.map().catalog().outputNames().isEmpty()
                 ? List.of()
                 : client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO)
                         .records();

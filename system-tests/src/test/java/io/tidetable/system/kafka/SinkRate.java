@@ -6,7 +6,7 @@ import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.tidetable.tools.backup;
 
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.OutputFields;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.io.IOException;

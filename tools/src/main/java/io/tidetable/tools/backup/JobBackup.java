@@ -3,7 +3,7 @@ package io.tidetable.tools.backup;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobResources;
 import java.io.IOException;

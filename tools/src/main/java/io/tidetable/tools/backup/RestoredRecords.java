@@ -1,8 +1,8 @@
 package io.tidetable.tools.backup;
 
 import io.tidetable.tools.input.StreamWriter;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.Deadlines;
+import io.tidetable.wire.catalog.Outputs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 

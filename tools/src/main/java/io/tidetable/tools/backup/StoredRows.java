@@ -2,10 +2,10 @@ package io.tidetable.tools.backup;
 
 import io.tidetable.backup.part.PartReader;
 import io.tidetable.backup.store.BackupStore;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.backup.BackupPart;
+import io.tidetable.wire.catalog.Outputs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.tidetable.tools.backup;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.UnknownNameException;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import java.io.IOException;

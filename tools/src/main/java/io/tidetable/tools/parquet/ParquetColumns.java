@@ -10,7 +10,7 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.ListText;
+import io.tidetable.wire.text.ListText;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package io.tidetable.tools.settings;
 
 import io.tidetable.node.security.PrivateFiles;
-import io.tidetable.wire.TextFile;
+import io.tidetable.wire.text.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

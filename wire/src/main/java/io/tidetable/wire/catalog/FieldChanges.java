@@ -2,7 +2,7 @@ package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.ListText;
+import io.tidetable.wire.text.ListText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,6 @@
 package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Lapse;
 import java.util.ArrayList;
@@ -63,7 +62,7 @@ public final class OutputFields {
                         lapse.afterMillis(),
                         lastMillis));
         }
-        for (String output : Outputs.names(next)) {
+        for (String output : next.outputNames()) {
             List<String> fields = dropped(next, output).stream().sorted().toList();
             if (!fields.isEmpty()
                     && lapses.stream().noneMatch(lapse -> lapse.output().equals(output) && !lapse.hasEnded()))

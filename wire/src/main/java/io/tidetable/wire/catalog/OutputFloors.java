@@ -1,7 +1,6 @@
 package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;

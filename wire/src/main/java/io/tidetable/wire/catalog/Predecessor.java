@@ -1,6 +1,5 @@
 package io.tidetable.wire.catalog;
 
-import io.tidetable.wire.Outputs;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,6 +1,5 @@
 package io.tidetable.wire.upgrade;
 
-import io.tidetable.wire.Release;
 import io.tidetable.wire.codec.Format;
 
 /** The program that a node runs. The formats are numbers, since a node of the previous release does not know the newest. */

@@ -4,8 +4,8 @@ import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Snapshot;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.kind.TableKind;
@@ -79,7 +79,7 @@ final class KeyHolders {
 
     List<KeyHolder> outputRecords() {
         List<KeyHolder> found = new ArrayList<>();
-        for (String output : Outputs.names(catalog)) {
+        for (String output : catalog.outputNames()) {
             String table = Outputs.PREFIX + output;
             List<Catalog.Field> fields = fieldsOf(table);
             var newestEpoch = new AtomicLong();

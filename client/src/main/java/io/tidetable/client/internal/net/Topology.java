@@ -6,10 +6,10 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.UnknownNameException;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.catalog.Outputs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -196,7 +196,8 @@ public final class Topology {
     /** The fields of an output's records, with the number of its table. */
     public Schema output(String name) {
         Schema log = tables.get(Outputs.PREFIX + name);
-        if (log == null) throw new UnknownNameException("output", name, Outputs.names(map.catalog()));
+        if (log == null)
+            throw new UnknownNameException("output", name, map.catalog().outputNames());
         return new Schema(name, log.number(), source(log.name()).fields())
                 .with(source(log.name()).dropped());
     }

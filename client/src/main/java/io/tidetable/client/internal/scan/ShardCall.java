@@ -5,9 +5,9 @@ import io.tidetable.client.internal.net.Call;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.Links;
 import io.tidetable.client.internal.net.Topology;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.Outputs;
 import java.util.concurrent.TimeUnit;
 
 /** Reads one shard of an output from its owner, once that has reached an epoch. */

@@ -14,9 +14,9 @@ import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFields;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
@@ -149,7 +149,7 @@ final class VersionJudge {
     }
 
     private static List<Duty> withSinks(List<Duty> duties, JobSpec job, Catalog catalog) {
-        Stream<Duty> sinks = Outputs.names(catalog).stream()
+        Stream<Duty> sinks = catalog.outputNames().stream()
                 .filter(output -> SinkState.topicOf(output, job).isPresent())
                 .map(output -> new Duty(Duty.Kind.SINK, output));
         return Stream.concat(duties.stream(), sinks).toList();

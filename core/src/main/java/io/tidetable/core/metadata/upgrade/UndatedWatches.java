@@ -5,7 +5,7 @@ import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.TimerDates;
-import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.catalog.WatchDates;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.tidetable.core.spi.engine;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
+import io.tidetable.wire.catalog.Outputs;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import io.tidetable.api.Row;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.memory.Varints;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 
 /**
  * The fields of an output's table, in the order of {@link Outputs.Chunk}. It stands in for the fold of the stages that append to

@@ -1,8 +1,8 @@
 package io.tidetable.engine.plan.step;
 
 import io.tidetable.engine.tuple.Shape;
-import io.tidetable.wire.WatchDates;
 import io.tidetable.wire.catalog.UnnamedChanges;
+import io.tidetable.wire.catalog.WatchDates;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -9,7 +9,7 @@ import io.tidetable.tools.backup.BackupSinks;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.backup.RestoreTarget;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.kind.TableKind;
 import java.io.IOException;
 import java.nio.file.Path;

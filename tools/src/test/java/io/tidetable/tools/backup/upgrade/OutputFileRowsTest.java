@@ -13,7 +13,7 @@ import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.scan.OutputShard;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.Outputs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

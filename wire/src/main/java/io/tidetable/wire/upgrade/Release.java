@@ -1,4 +1,4 @@
-package io.tidetable.wire;
+package io.tidetable.wire.upgrade;
 
 /** The numbers of Tidetable's releases, as users see them. CHANGELOG.md has a section for each. */
 public final class Release {

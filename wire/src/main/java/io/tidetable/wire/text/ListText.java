@@ -1,4 +1,4 @@
-package io.tidetable.wire;
+package io.tidetable.wire.text;
 
 import io.tidetable.wire.codec.MalformedException;
 import java.io.ByteArrayOutputStream;

@@ -1,5 +1,7 @@
-package io.tidetable.wire;
+package io.tidetable.wire.catalog;
 
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.TimerDates;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -40,11 +42,6 @@ public final class WatchDates {
             else if (!previous.isWatched(table)) dates.put(name, TimerDates.UNDATED);
         }
         return with(catalog, dates);
-    }
-
-    /** As {@link TimerDates#dated(Catalog, long)}. */
-    static Catalog dated(Catalog catalog, long timeMillis) {
-        return with(catalog, TimerDates.dated(catalog.times().watches(), timeMillis));
     }
 
     private static Catalog with(Catalog catalog, Map<String, Long> dates) {

@@ -1,4 +1,4 @@
-package io.tidetable.wire;
+package io.tidetable.wire.text;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

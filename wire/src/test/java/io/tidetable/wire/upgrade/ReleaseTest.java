@@ -1,4 +1,4 @@
-package io.tidetable.wire;
+package io.tidetable.wire.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

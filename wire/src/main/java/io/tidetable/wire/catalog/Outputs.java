@@ -1,11 +1,13 @@
-package io.tidetable.wire;
+package io.tidetable.wire.catalog;
 
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.codec.Varint;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.kind.TableKind;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -111,14 +113,6 @@ public final class Outputs {
     public static String nameOf(String log) {
         if (TableKind.of(log) instanceof TableKind.Log kind) return kind.output();
         throw new IllegalArgumentException(log + " is no output's log");
-    }
-
-    public static List<String> names(Catalog catalog) {
-        return catalog.tables().stream()
-                .map(Catalog.Table::name)
-                .filter(Outputs::isLog)
-                .map(Outputs::nameOf)
-                .toList();
     }
 
     /** @param keyHash the {@link Partitioning#hash} of a record's key */
