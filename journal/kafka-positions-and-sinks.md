@@ -25,6 +25,14 @@ What to do when the last record is gone:
 
 The check by timestamps stays, since it reaches further back and now costs two numbers. What remains is a restored log in which compaction has removed every witness. A consumer cannot tell that from the log that it read.
 
+Today a source whose log has none of the eight looks at the last record that is left below its offset. It reads on, with a note in `status`, if the topic is compacted and one of these holds:
+
+- That record is the one that was read for one of the partition's last 32 keys.
+- The topic has `message.timestamp.type=LogAppendTime`, and that record is no newer than the last that was read.
+- No record is left there.
+
+If retention has removed exactly what was read, as in a quiet topic, no earlier record is left to miss. The source then reads on, and `status` has a note.
+
 **Public calls only.** `BrokerSurvey` and `ControllerProbe` are gone. Each node makes two requests every 250 ms to describe a topic and find its ends, plus one to each further leader of its own partitions, where it asked every broker.
 That is by reading the code, and was not measured on a fleet. A topic is described by its id, which takes one round trip where a name takes two, so a distant broker is no more often stale than before.
 The price is the one that was foreseen: a broker that is cut off from its controller can hide records until the probes are made anew, every 15 s, and reach another broker. That broke P6, and [the survey is back](kafka-broker-survey.md), on public calls.
@@ -58,3 +66,5 @@ The price is the one that was foreseen: a broker that is cut off from its contro
 ## Misnamed fields
 
 A deploy samples the newest records. It looks only for fields that are new to the topic, or a rare field could block every later deploy. The deploy that ends a restore is not checked, since nobody can give it a parameter.
+A rollback is not checked either. A deploy that changes the topic, `envelope`, `format`, the brokers, the registry or their credentials checks all fields.
+Records from before a field first came do not count, nor do those that have none of the fields of a source with a key. A deploy or rewind that starts in a topic's past also tries the first 1,000 records that it would read, with all fields.

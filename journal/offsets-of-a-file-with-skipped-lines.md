@@ -19,3 +19,10 @@ have the doubled line applied before the difference is found.
 
 The costs: a resumed run sends its committed part again, and a deploy that adds a field changes every packed event, so the user must vouch with
 `--assume-same`. A file that is run again without skipping, and has as many events as its stream, is not compared, since no line can have been left out.
+
+## What later runs do
+
+`--skip-bad-lines` needs a `--stream` name of at most 242 bytes.
+If a later run can read such lines, as with the right `--encoding`, it sends the file's new lines and then fails, so that you learn of the gap. Once you have sent the skipped lines, run it with `--assume-same`.
+If every line of a file was skipped, and you have sent none of them, `--apply-whole` reads them again.
+If a file's last lines were skipped and you then edit it, `ingest` cannot tell them from new lines. Take out those that you have sent, and add `--assume-same`.

@@ -49,4 +49,30 @@ So a new file is a new batch, as a new `POST` is. Exactly-once holds for running
 
 The search for held files and long passages stays as it is, and gets nothing new. Without it, `tail` and `split` of an ingested file, which are refused today, would count twice in silence. It is a guard against mistakes, and no part of the definition. Each time that we widened it, it began to refuse some rightful files, and still missed the next kind of copy.
 
+## The guards in full
+
+The manual gives only the rule and the two flags, because each refusal says what to do. The first case that fits decides:
+
+| the file | example | result |
+| --- | --- | --- |
+| is the same as the last file at its path | a file that has grown | Only the new lines are checked and sent. |
+| has a known file's first event | a moved, edited or concatenated copy | Refused. |
+| has a known path, and holds that stream's last event | a log whose old lines were cut off | Refused. |
+| is any other | the next file of a rotated log | All its events are new. |
+
+A file is also refused if its new lines repeat lines that were ingested before:
+
+| the new lines | example | compared with |
+| --- | --- | --- |
+| hold a whole file | `cat b >> a` | every file whose events do not all have the same text |
+| hold the first eight lines of a file, or all that its first run took | the same after `b` has grown, or `cat a a` | every file, this one included |
+| begin inside a file, and hold its last eight lines, or a sixteenth of it and eight lines more | `tail`, `split` | this file, and the source's 100 newest |
+
+The last two rows go only by lines that stand once in the earlier file and once among the new lines, so events that often repeat need no flag.
+Events are compared by their text, apart from spaces, and in CSV from quotes and separators. Smaller parts and reordered copies pass as new input.
+
+The real path is the one behind all symbolic links, so a link that you point at another file names another file. A pipe such as `<(zcat log.gz)` has no path. If it begins as an earlier input did, it is refused until you add one of the flags below, on each run.
+
+`--same-as` refuses the file if it cannot find the last event for certain. An edited last event looks just like a new event in the place of a removed one. If it was edited, add `--assume-same` to continue after the line that the refusal names.
+
 **Tests:** `EditedFilesTest.anotherFileIsNewInputAlthoughItsLinesHaveComeBefore` and `aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere`.

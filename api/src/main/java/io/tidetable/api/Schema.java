@@ -1,6 +1,11 @@
 package io.tidetable.api;
 
-/** Declares the fields of a source, a table or the records between stages. A field never written is 0, false or empty. */
+/**
+ * Declares the fields of a source, a table or the records between stages. A field never written is 0, false or empty.
+ *
+ * <p>Strings and bytes take only the memory that they use, while a vector always takes its full size. Using a field on
+ * a record of another schema throws when that record is processed.
+ */
 public interface Schema {
     /** A signed integer of 64 bits. */
     IntegerField integer(String name);

@@ -25,6 +25,9 @@ public interface Source extends Schema, Flow {
      * Declares that a field has taken the place of others, whose values it cannot take because its type or meaning differs. An event
      * that has one of those names and lacks the field is refused.
      *
+     * <p>Any value of the field will do, also 0, but not null or an empty CSV cell. Like {@code formerly} and
+     * {@code ignores}, this takes names that no version of the job has declared.
+     *
      * @return that field
      */
     default <F extends Field> F replaces(F field, String... names) {

@@ -4,7 +4,13 @@ import java.time.Duration;
 
 /** Rows by key, which stages fold records into and clients read and update. */
 public interface Table extends Schema {
-    /** Makes each row vanish that long, in batch time, after its last write. */
+    /**
+     * Makes each row vanish that long, in batch time, after its last write.
+     *
+     * <p>Every call that changes a row is a write, even if the row stays the same. If a row would expire in the very
+     * epoch that applies an update to it, the update finds the old values, and renews the row. An expired row's memory
+     * is freed over the following minutes.
+     */
     Table expireAfter(Duration ttl);
 
     /**
@@ -24,6 +30,10 @@ public interface Table extends Schema {
     /**
      * Declares a field that keeps the newest strings that were added. Clients read it as a list.
      *
+     * <p>An update or an import may set the whole list, within its limits. A deploy may change the limits. If
+     * {@code maxItems} shrinks, a row's list is cut at its next {@code add}, while updates and imports may still use
+     * the larger limit.
+     *
      * @param maxItemBytes the limit of one item, in UTF-8
      */
     CappedList cappedList(String name, int maxItems, int maxItemBytes);
@@ -36,12 +46,20 @@ public interface Table extends Schema {
     /**
      * Declares an integer field that estimates how many different values were added, and the bytes field {@code NAME_sketch}.
      *
+     * <p>The estimate comes from an UltraLogLog sketch. To start a count again, delete the row, or set the count to 0
+     * and the sketch to empty.
+     *
      * @param sketchBytes a power of two from 16 to 65,536. Four times the bytes halve the error. A row keeps the size with which
      *     its count began.
      */
     DistinctCount distinctCount(String name, int sketchBytes);
 
-    /** The flow of this table's changes. Call it after declaring every stage that folds into the table. */
+    /**
+     * The flow of this table's changes. Call it after declaring every stage that folds into the table.
+     *
+     * <p>Rows that expired before the deploy that added this call are not reported. A restore or an import without
+     * changes does report an expired row that it replaces.
+     */
     Changes changes();
 
     /** Gives each row a timer that runs on batch time, as a field of that name. */
@@ -53,6 +71,8 @@ public interface Table extends Schema {
     /**
      * Lets other jobs keep {@linkplain JobBuilder#copyOf copies} of these fields. It sends the table's {@link #changes} to the output
      * {@code TABLE_feed}, so call it after declaring every stage that folds into the table.
+     *
+     * <p>Each write makes a record, so combine the writes to busy rows.
      *
      * @param keepFor for how long the changes are held in memory. A follower that falls further behind loads the whole table again.
      */
@@ -76,6 +96,10 @@ public interface Table extends Schema {
     /**
      * Lets queries find the rows that have a given value in this string, bytes or integer field, without reading the table. The
      * index takes in the rows that exist when it is deployed.
+     *
+     * <p>The index is the table {@code TABLE:index:FIELD}, with a row of about 60 bytes for each value, beside the
+     * value and its keys. It follows imports and expiry, and is backed up and erased like any table. A deploy without
+     * the index needs no flag and frees its rows, so an index that comes back is built anew.
      */
     default Table index(Field field) {
         throw new UnsupportedOperationException(getClass().getName() + " lacks index");
@@ -84,6 +108,10 @@ public interface Table extends Schema {
     /**
      * As {@link #changes}, but each row that exists at the deploy comes first, exactly once, as if an import had just made it. So a new
      * table that is derived from this flow covers all rows.
+     *
+     * <p>An existing row comes as an {@code UPDATE} for which {@code existed()} is false, with the values that it has
+     * when its turn comes. Its earlier changes are not given apart. A restore brings the derived tables along, and
+     * gives no row again. A flow that is deployed together with its table has no row of progress.
      *
      * @param name tells the flow from the table's others. It starts with the first job that has this name, and goes on in later ones.
      */

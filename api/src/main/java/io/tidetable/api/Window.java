@@ -20,7 +20,11 @@ public interface Window {
 
     IntegerField max(String name, IntegerField of);
 
-    /** The number of different values: all but exact up to 1,000, and typically 1% off beyond. The values are not kept. */
+    /**
+     * The number of different values: all but exact up to 1,000, and typically 1% off beyond. The values are not kept.
+     *
+     * <p>Two values have the same hash, and count as one, in 1 pair of 400 million.
+     */
     IntegerField distinct(String name, BinaryField of);
 
     IntegerField distinct(String name, IntegerField of);

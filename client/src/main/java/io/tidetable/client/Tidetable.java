@@ -35,7 +35,13 @@ public interface Tidetable extends Operator {
     /** The job that this client's sources, snapshots, epochs and admin calls belong to. */
     JobId jobId();
 
-    /** The client of the job of that name. It is closed together with the client that connected. Blocks. */
+    /**
+     * The client of the job of that name. It is closed together with the client that connected. Blocks.
+     *
+     * <p>A batch belongs to the job whose source it was made for, and any other job refuses it. Once the connecting
+     * client has sent events to a named job, or has read its output, {@code Session.advanceTo} cannot tell which job an
+     * epoch belongs to, so the next read syncs. To avoid that wait, use the job's client and {@code Session.through}.
+     */
     default Tidetable job(String name) {
         return Futures.await(jobAsync(name));
     }
@@ -184,6 +190,8 @@ public interface Tidetable extends Operator {
     /**
      * At most {@code limit} committed records of an output. If there are none yet, it waits that long for one. A call that
      * fails has changed nothing, and can be made again with the same cursor.
+     *
+     * <p>The highest limit is 100,000.
      */
     OutputPage readOutput(String output, OutputCursor cursor, int limit, Duration wait);
 

@@ -97,7 +97,11 @@ public final class JobTester implements AutoCloseable {
         return this;
     }
 
-    /** Adds an event to the next epoch. Values are numbers, booleans, strings (for choices too), byte[] or float[]. */
+    /**
+     * Adds an event to the next epoch. Values are numbers, booleans, strings (for choices too), byte[] or float[].
+     *
+     * <p>A source's events form one stream, so in event time a late one becomes a dead letter.
+     */
     public JobTester send(String source, Map<String, ?> event) {
         int number = known(deployed.catalog.sourceIndex(source), "source", source);
         Catalog.Source declared = deployed.catalog.sources().get(number);
