@@ -111,7 +111,6 @@ public final class FakeCluster implements AutoCloseable {
     volatile String secret = "";
     volatile LongFunction<Reply> welcome = Reply.Done::new;
     volatile Catalog catalog = catalog(1, ROW_FIELDS);
-    volatile JobDirectory jobs = JobDirectory.EMPTY;
     volatile Consumer<Got> script;
 
     /** Unless a test takes the lists of reads, each is declined, so that its reads reach the script one by one. */
@@ -245,7 +244,7 @@ public final class FakeCluster implements AutoCloseable {
                 owners,
                 catalog,
                 false,
-                jobs,
+                JobDirectory.EMPTY,
                 Reply.Withheld.NOTHING);
     }
 

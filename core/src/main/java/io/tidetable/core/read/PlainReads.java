@@ -61,9 +61,7 @@ public final class PlainReads {
             // Table 0 has the dead letters, which are not placed by their hash.
             if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
             long tableBit = table < Long.SIZE ? 1L << table : 0;
-            // The batch has one stale mark for all its tables.
-            if ((checkedTables & tableBit) == 0 && (seen.newest().isUnfinished(table) || seen.replaced(table)))
-                continue;
+            if ((checkedTables & tableBit) == 0 && !isPlain(table, seen)) continue;
             checkedTables |= tableBit;
             if (!witnessed && (asked.pooled() || asked.own(read))) continue;
             if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
@@ -73,6 +71,11 @@ public final class PlainReads {
         }
         if (own != 0) lease.witnesses().keepAsking();
         return selected & ~mayLackOwnUpdates(batch, own, newest, seen.served().length);
+    }
+
+    /** A batch has one stale mark for all its tables, and checks no key. */
+    private static boolean isPlain(int table, View seen) {
+        return !seen.newest().isUnfinished(table) && !seen.replaced(table) && !seen.hiddenTables().behind(table);
     }
 
     /** Each read misses the cache here, so this has a short loop of its own. */

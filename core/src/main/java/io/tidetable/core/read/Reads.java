@@ -41,6 +41,7 @@ public final class Reads {
     private @Nullable Replica[] standbys;
     private final StandbyReads standbyReads;
     private final ColdReads coldReads;
+    private HiddenTables hiddenTables;
     private volatile View view;
 
     /** Of the epoch before the newest, as it was last published. */
@@ -58,6 +59,7 @@ public final class Reads {
         waiters = new Waiters(context);
         standbyReads = new StandbyReads(context, this, waiters);
         coldReads = new ColdReads(context.workers());
+        hiddenTables = new HiddenTables(state.job().catalog(), state.namedJobs().directory());
         view = current();
         replicas.onLevel(waiters::tryThoseOf);
     }
@@ -116,6 +118,7 @@ public final class Reads {
             for (Replica replica : standing) standbys[replica.partition()] = replica;
         }
         context.ports().engine().learn(state.outputClock());
+        hiddenTables = hiddenTables.updated(state.job().catalog(), state.namedJobs().directory());
         View next = current();
         if (next.newest().epoch() != view.newest().epoch())
             previous = new Freshness(view.newest().epoch(), view.freshUntilNanos());
@@ -128,6 +131,7 @@ public final class Reads {
         var newest = new View(
                 state.cluster(),
                 state.job().catalog(),
+                hiddenTables,
                 state.readable(context.tuning()),
                 served,
                 standbys,

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record View(
         long cluster,
         Catalog catalog,
+        HiddenTables hiddenTables,
         List<CommittedEpoch> readable,
         @Nullable Served[] served,
         @Nullable Replica[] standbys,
@@ -57,7 +58,7 @@ public record View(
 
     private View with(List<CommittedEpoch> epochs, @Nullable Served[] rows, @Nullable Hiding hidden) {
         return new View(
-                cluster, catalog, epochs, rows, standbys, ownerOf, self, freshUntilNanos, beingRestored, hidden);
+                cluster, catalog, hiddenTables, epochs, rows, standbys, ownerOf, self, freshUntilNanos, beingRestored, hidden);
     }
 
     /** False if the newest epoch may be hidden, and another node ran that epoch for the partition. */

@@ -1,7 +1,9 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.read.HiddenTables;
 import io.tidetable.core.read.View;
+import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldChecks;
 import io.tidetable.wire.Limits;
@@ -66,6 +68,15 @@ final class RequestChecks {
         require(kind != BatchKind.KAFKA_RECORDS, "an import takes rows, and no Kafka records");
         FieldChecks.lists(
                 kind == BatchKind.DATED_ROWS ? Deadlines.insert(source.fields(), 1) : source.fields(), batch.events());
+        notHidden(view.catalog().tableIndex(table), batch.events(), view.hiddenTables());
+    }
+
+    private static void notHidden(int table, byte[] rows, HiddenTables hidden) {
+        if (!hidden.behind(table)) return;
+        for (var records = new PackedReader(rows, 0, rows.length); records.hasMore(); ) {
+            var row = new PackedReader(rows, records.skip(records.length()), records.position());
+            hidden.check(table, rows, row.skip(row.length()), row.position());
+        }
     }
 
     static void liveSource(int source, Catalog catalog) {

@@ -119,6 +119,7 @@ public final class RequestRouter {
         try {
             if (request instanceof Request.Read read) {
                 RowUpdate.checkKey(view.catalog(), read.table(), read.key());
+                view.hiddenTables().check(read.table(), read.key(), 0, read.key().length);
                 read(read, caller);
             } else if (request instanceof Request.ReadRows listed) {
                 caller.reply(plainReads.answer(listed));

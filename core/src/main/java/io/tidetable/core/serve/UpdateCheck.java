@@ -70,6 +70,7 @@ record UpdateCheck(Reads reads, GatedTables gated, boolean deletesDropped) imple
                 "a request id names an impossible epoch");
         RequestChecks.require(request.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
         RowUpdateReader body = update.openBody();
+        view.hiddenTables().check(body.table(), body.bytes(), body.keyStart(), body.keyStart() + body.keyLength());
         body.check(view.catalog());
         RestoreGate.passUpdate(body.table(), deletesDropped && body.delete(), view);
         if (!request.erases())

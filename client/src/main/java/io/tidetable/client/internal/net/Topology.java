@@ -12,7 +12,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.Outputs;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +30,6 @@ public final class Topology {
     private final Set<String> owningSet;
     private final Map<String, Schema> tables = new LinkedHashMap<>();
     private final Map<String, Schema> sources = new LinkedHashMap<>();
-    /** By a watermark's table of main: the named job with a table of that name. Releases up to 0.7.0 let such a job in. */
-    private final Map<String, String> hiddenJobs = new HashMap<>();
 
     Topology(Reply.ClusterMap map, JobId job) {
         this.job = job;
@@ -58,11 +55,6 @@ public final class Topology {
                                     map.catalog().firstWidth(source.name()))
                             .with(Schema.Dropped.in(map.catalog(), source))
                             .inJob(job));
-        if (job.isMain())
-            for (String clock : map.catalog().clockTables())
-                map.jobs()
-                        .find(other -> other.names().tables().contains(clock))
-                        .ifPresent(other -> hiddenJobs.put(clock, other.name()));
     }
 
     public Reply.ClusterMap map() {
@@ -143,20 +135,6 @@ public final class Topology {
     public Schema table(String name) {
         if (map.withheld().tables().contains(name)) throw new UnknownNameException("table", name);
         return find(tables, "table", name);
-    }
-
-    /** Whether a named job has a table of that name too. Its rows must then be looked up with {@link #tableOf}. */
-    public boolean isAmbiguous(String table) {
-        return hiddenJobs.containsKey(table);
-    }
-
-    /** @throws RefusedException if the row can only be meant for a named job's table that a watermark of main hides */
-    public Schema tableOf(RowKey row) {
-        if (isAmbiguous(row.table()) && !row.equals(RowKey.of(row.table(), Catalog.CLOCK_KEY)))
-            throw RefusedException.invalid(
-                    "'%s' is a watermark of job 'main', whose only row is '%s'. For the table of that name in job '%s', name that job"
-                            .formatted(row.table(), Catalog.CLOCK_KEY, hiddenJobs.get(row.table())));
-        return table(row.table());
     }
 
     public Schema source(String name) {

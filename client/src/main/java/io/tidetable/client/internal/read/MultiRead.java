@@ -128,9 +128,8 @@ public final class MultiRead {
         groupSize *= GROUP_GROWTH;
     }
 
-    /** Null for a name that this map lacks. A deploy may have added it, which a {@link ReadCall} finds out. Null for an ambiguous one too. */
+    /** Null for a name that this map lacks. A deploy may have added it, which a {@link ReadCall} finds out. */
     private static @Nullable Schema schemaOf(Selection selection, Topology topology) {
-        if (topology.isAmbiguous(selection.table())) return null;
         try {
             return selection.in(topology.table(selection.table()));
         } catch (UnknownNameException unknown) {

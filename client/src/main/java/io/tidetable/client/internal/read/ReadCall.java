@@ -128,7 +128,7 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
     /** The map seldom changes between a read and its answer. */
     private Schema schemaIn(Topology topology) {
         if (lookedUp == null || !topology.equals(lookedUpIn))
-            lookedUp = new Selection(row.table(), fields).in(topology.tableOf(row));
+            lookedUp = new Selection(row.table(), fields).in(topology.table(row.table()));
         lookedUpIn = topology;
         return lookedUp;
     }

@@ -74,7 +74,7 @@ public abstract class UpdateCall extends RowCall<Saved> {
     @Override
     public final @Nullable String route(long now) {
         Topology topology = dispatcher.view().topology();
-        Schema table = topology.tableOf(row);
+        Schema table = topology.table(row.table());
         requireMeant(table);
         // A restore may have given the table another number since the last try.
         if (resolved == null || resolved.table() != table.number()) resolved = checked(update.resolve(table), topology);
