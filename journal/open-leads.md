@@ -21,7 +21,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Seen once
 
-- Seed 910655 on `a6006ea54` fails `P6Fresh`, and two models read that as the check's fault. An abandoned batch for offsets 32 to 34 arrived while its stream stood at 4, and the read came less than an interval after that gap had closed. The promise counts such a batch from the next tick, and the check does so only for unruly producers. The check is unchanged.
 - `faults/upgrade` on `6fa99f037` ended when a node did not answer an export, on cores that were filled ten times over.
 - With a witness, one kill of 15 nodes had a burst of Redis reads of up to 555 ms, and steady pauses gave more bad Redis reads than on 0.8.0. A protocol thread that stalls for over 150 ms lets its vouch lapse, which may be the cause.
 - On cores that other work had filled three times over, `faults/upgrade --rolling` missed its limit for recovery. A restarted node was fenced as silent and then for pausing, which kept it out for 120 s, and the broker took over 30 s to start.

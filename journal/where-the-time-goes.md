@@ -156,4 +156,4 @@ In the 27 s after reads had turned fresh, 3% were stale. No floor was run. The s
 
 The next things to do are to run 0.8.0 and 0.7.0 beside this build on 68 servers, and then 1 and 4. The check of the biggest night takes minutes, because every load machine makes every event again.
 
-Seed 910655 of the simulator fails `P6Fresh` at `a6006ea54`. An abandoned batch arrives behind a gap, and the check counts it from its arrival, where [the promise](../docs/guarantees.md#p6-fresh) counts from the gap's end. That reading needs an independent check, and the check has not been changed.
+Seed 910655 of the simulator fails `P6Fresh` at `a6006ea54`. An abandoned batch arrives behind a gap, and the check counts it from its arrival, where [the promise](../docs/guarantees.md#p6-fresh) counts from the gap's end. [The check has been replaced](bugs/check-counts-a-batch-behind-a-gap.md).

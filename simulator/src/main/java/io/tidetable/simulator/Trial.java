@@ -84,7 +84,7 @@ final class Trial implements AutoCloseable {
                 new P3Whole(epochs),
                 new P4Session(),
                 new P5NextBatch(epochs),
-                new P6Fresh(epochs, setup.intervalNanos(), mode == Mode.CALM),
+                new P6Fresh(world, epochs, mode == Mode.CALM),
                 new P7Majority(world),
                 new ActiveFormat(world, epochs),
                 new R14Kept(world, epochs),

@@ -75,7 +75,9 @@ public final class PlainReads {
 
     /** A batch has one stale mark for all its tables, and checks no key. */
     private static boolean isPlain(int table, View seen) {
-        return !seen.newest().isUnfinished(table) && !seen.replaced(table) && !seen.hiddenTables().behind(table);
+        return !seen.newest().isUnfinished(table)
+                && !seen.replaced(table)
+                && !seen.hiddenTables().behind(table);
     }
 
     /** Each read misses the cache here, so this has a short loop of its own. */

@@ -118,7 +118,8 @@ public final class Reads {
             for (Replica replica : standing) standbys[replica.partition()] = replica;
         }
         context.ports().engine().learn(state.outputClock());
-        hiddenTables = hiddenTables.updated(state.job().catalog(), state.namedJobs().directory());
+        hiddenTables =
+                hiddenTables.updated(state.job().catalog(), state.namedJobs().directory());
         View next = current();
         if (next.newest().epoch() != view.newest().epoch())
             previous = new Freshness(view.newest().epoch(), view.freshUntilNanos());

@@ -58,7 +58,17 @@ public record View(
 
     private View with(List<CommittedEpoch> epochs, @Nullable Served[] rows, @Nullable Hiding hidden) {
         return new View(
-                cluster, catalog, hiddenTables, epochs, rows, standbys, ownerOf, self, freshUntilNanos, beingRestored, hidden);
+                cluster,
+                catalog,
+                hiddenTables,
+                epochs,
+                rows,
+                standbys,
+                ownerOf,
+                self,
+                freshUntilNanos,
+                beingRestored,
+                hidden);
     }
 
     /** False if the newest epoch may be hidden, and another node ran that epoch for the partition. */

@@ -5,6 +5,7 @@ import io.tidetable.simulator.job.Model;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.World;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -28,15 +29,24 @@ public final class P6Fresh implements Invariant {
     private final long boundNanos;
     private final boolean calm;
     private final Epochs epochs;
+    private final Gaps gaps;
 
-    public P6Fresh(Epochs epochs, long intervalNanos, boolean calm) {
+    public P6Fresh(World world, Epochs epochs, boolean calm) {
+        long intervalNanos = world.setup.intervalNanos();
+        this.gaps = new Gaps(world, epochs);
         this.boundNanos = 2 * intervalNanos - intervalNanos / 20;
         this.calm = calm;
         this.epochs = epochs;
     }
 
     @Override
+    public void arrived(Server server, Request request) {
+        if (request instanceof Request.Produce batch) gaps.arrived(server, batch);
+    }
+
+    @Override
     public void answered(Server server, Request request, Reply reply) {
+        if (request instanceof Request.Produce batch) gaps.answered(batch, reply);
         if (!calm || !(request instanceof Request.Read read) || read.exact()) return;
         require(
                 !(reply instanceof Reply.Row row && row.stale())
@@ -46,14 +56,18 @@ public final class P6Fresh implements Invariant {
 
     @Override
     public void atEnd(History history, Model model) {
+        judge(history);
+    }
+
+    public void judge(History history) {
         NavigableMap<Long, Write> newestBy = new TreeMap<>();
         List<Write> reached = history.writes.stream()
                 .filter(Write::acknowledged)
-                .sorted(Comparator.comparingLong(write -> write.arrivedAt))
+                .sorted(Comparator.comparingLong(this::countsFrom))
                 .toList();
         for (Write write : reached) {
             if (newestBy.isEmpty() || write.epoch > newestBy.lastEntry().getValue().epoch)
-                newestBy.put(write.arrivedAt, write);
+                newestBy.put(countsFrom(write), write);
         }
         for (History.Read read : history.reads) {
             var due = newestBy.lowerEntry(read.sentAt() - boundNanos);
@@ -64,6 +78,10 @@ public final class P6Fresh implements Invariant {
         }
         for (Write.Event event : history.all(Write.Event.class))
             if (event.countsAtOnce && event.acknowledged()) history.reads.forEach(read -> judge(read, event));
+    }
+
+    private long countsFrom(Write write) {
+        return write instanceof Write.Event event ? gaps.countsFrom(event) : write.arrivedAt;
     }
 
     private void judge(History.Read read, Write.Event given) {
