@@ -16,7 +16,7 @@ import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.core.spi.spill.Spill;
-import io.tidetable.engine.plan.Catalogs;
+import io.tidetable.engine.definition.Catalogs;
 import io.tidetable.engine.spill.SpillSizes;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;

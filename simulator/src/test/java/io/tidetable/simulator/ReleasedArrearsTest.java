@@ -7,7 +7,7 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.core.metadata.decision.StreamId;
-import io.tidetable.engine.plan.Catalogs;
+import io.tidetable.engine.definition.Catalogs;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;

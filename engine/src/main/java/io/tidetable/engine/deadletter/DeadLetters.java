@@ -1,8 +1,8 @@
 package io.tidetable.engine.deadletter;
 
+import io.tidetable.engine.definition.Catalogs;
 import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.plan.Catalogs;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.task.TaskState;

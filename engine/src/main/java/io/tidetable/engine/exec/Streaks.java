@@ -1,6 +1,6 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.engine.plan.EventTimeBuffer;
+import io.tidetable.engine.definition.EventTimeBuffer;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.tuple.Slots;

@@ -2,7 +2,7 @@ package io.tidetable.engine.flow;
 
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.engine.memory.Longs;
-import io.tidetable.engine.plan.SourceWatermark;
+import io.tidetable.engine.watermark.SourceWatermark;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -7,7 +7,7 @@ import io.tidetable.api.Tuple;
 import io.tidetable.engine.store.RowEditor;
 
 /** The fold of a stage that only looks a row up. */
-record LookUpFold(KeyedFlow.LookUp lookUp) implements KeyedFlow.Fold {
+public record LookUpFold(KeyedFlow.LookUp lookUp) implements KeyedFlow.Fold {
     @Override
     public void apply(Tuple record, Row row, Context context) {
         RowEditor editor = (RowEditor) row;

@@ -76,7 +76,7 @@ public record Plan(
      * @param followed whether its records come from another job
      */
     public record Inlet(String name, Shape shape, List<Step> steps, boolean followed) {
-        Inlet(String name, Shape shape, List<Step> steps) {
+        public Inlet(String name, Shape shape, List<Step> steps) {
             this(name, shape, steps, false);
         }
     }
@@ -98,7 +98,7 @@ public record Plan(
             Shape emits,
             List<Step> then,
             String retrySource) {
-        Stage with(int otherId, KeyedFlow.Fold otherFold) {
+        public Stage with(int otherId, KeyedFlow.Fold otherFold) {
             return new Stage(otherId, name, round, table, input, key, merge, otherFold, emits, then, retrySource);
         }
     }

@@ -10,7 +10,7 @@ public final class Reach {
     private final List<Plan.Stage> stages;
     private final List<Watch> watches;
 
-    Reach(List<Plan.Stage> stages, List<Watch> watches) {
+    public Reach(List<Plan.Stage> stages, List<Watch> watches) {
         this.stages = stages;
         this.watches = watches;
     }
@@ -32,7 +32,7 @@ public final class Reach {
     }
 
     /** The tables that those stages write, with the logs of the outputs in which the job publishes them. */
-    List<Integer> tablesWrittenBy(BitSet ids) {
+    public List<Integer> tablesWrittenBy(BitSet ids) {
         BitSet writers = new BitSet();
         ids.stream()
                 .filter(id -> !(stages.get(id).fold() instanceof LookUpFold))
@@ -46,7 +46,7 @@ public final class Reach {
                 .toList();
     }
 
-    void visit(int id, BitSet reached) {
+    public void visit(int id, BitSet reached) {
         if (reached.get(id)) return;
         reached.set(id);
         Plan.Stage stage = stages.get(id);
@@ -54,7 +54,7 @@ public final class Reach {
         for (Watch watch : watches) if (watch.table() == stage.table()) visit(watch.then(), reached);
     }
 
-    void visit(List<Step> steps, BitSet reached) {
+    public void visit(List<Step> steps, BitSet reached) {
         for (Step step : steps) {
             switch (step) {
                 case Step.Send send -> visit(send.stage(), reached);

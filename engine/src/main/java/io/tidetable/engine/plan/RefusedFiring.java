@@ -4,7 +4,7 @@ package io.tidetable.engine.plan;
 public final class RefusedFiring extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    RefusedFiring(String cause) {
+    public RefusedFiring(String cause) {
         super(cause, null, false, false);
     }
 

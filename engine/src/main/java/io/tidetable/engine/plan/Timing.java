@@ -1,5 +1,6 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.engine.watermark.SourceWatermark;
 import io.tidetable.wire.TimerDates;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +59,7 @@ public record Timing(
      * @param marking the id of the stage that leaves a {@link io.tidetable.wire.timer.FailureMark}
      */
     public record Retry(int timer, int firing, int marking) {
-        static final int STAGES = 4;
+        public static final int STAGES = 4;
 
         /** The stage that fires again if the mark is still there, and no fold has read it. */
         public int ifMarked() {
@@ -116,7 +117,7 @@ public record Timing(
             List<Integer> upstreamClocks,
             long lagMillis,
             List<Integer> reachedTables) {
-        Sequence reaching(List<Integer> tables) {
+        public Sequence reaching(List<Integer> tables) {
             return new Sequence(number, round, table, stages, timers, feeders, upstreamClocks, lagMillis, tables);
         }
 

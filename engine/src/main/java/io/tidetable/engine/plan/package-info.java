@@ -1,2 +1,2 @@
-/** Records what a job declares, checks it against the catalog, and turns it into a plan. */
+/** A job as the engine runs it: its stages, tables and timers, fitted to a catalog. */
 package io.tidetable.engine.plan;

@@ -1,10 +1,10 @@
 package io.tidetable.engine.task;
 
 import io.tidetable.core.spi.engine.EpochRun;
-import io.tidetable.engine.plan.SourceWatermark;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.shuffle.Inbox;
 import io.tidetable.engine.shuffle.Outbox;
+import io.tidetable.engine.watermark.SourceWatermark;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.tidetable.engine.time;
 
 import io.tidetable.core.spi.engine.EpochRun.StreamHash;
-import io.tidetable.engine.plan.SourceWatermark;
 import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.watermark.SourceWatermark;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;

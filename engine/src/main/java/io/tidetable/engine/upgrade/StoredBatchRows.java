@@ -2,7 +2,7 @@ package io.tidetable.engine.upgrade;
 
 import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.core.spi.engine.Program;
-import io.tidetable.engine.plan.Catalogs;
+import io.tidetable.engine.definition.Catalogs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.upgrade.ReleasedBatch;

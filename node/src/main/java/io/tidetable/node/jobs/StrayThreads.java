@@ -1,8 +1,8 @@
 package io.tidetable.node.jobs;
 
 import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.engine.definition.Definition;
 import io.tidetable.engine.jar.JarLoader;
-import io.tidetable.engine.plan.Definition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -3,7 +3,7 @@ package io.tidetable.simulator.check;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
-import io.tidetable.engine.plan.SourceWatermark;
+import io.tidetable.engine.watermark.SourceWatermark;
 import io.tidetable.simulator.disk.Mount;
 import io.tidetable.simulator.job.Alarms;
 import io.tidetable.simulator.job.TimedRows;

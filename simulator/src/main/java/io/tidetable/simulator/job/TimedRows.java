@@ -1,6 +1,6 @@
 package io.tidetable.simulator.job;
 
-import io.tidetable.engine.plan.SourceWatermark;
+import io.tidetable.engine.watermark.SourceWatermark;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import java.nio.ByteBuffer;
