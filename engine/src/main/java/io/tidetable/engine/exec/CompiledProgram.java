@@ -18,7 +18,7 @@ import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.store.Store;
-import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.wire.RowUpdate;
@@ -67,7 +67,7 @@ public final class CompiledProgram implements Program {
         for (Timing.Timer timer : plan.timing().timers()) {
             if (!timer.keepsRow()) continue;
             int table = timer.table();
-            unfired.set(table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), gap));
+            unfired.set(table, store.withTimer(unfired.get(table), table, timer.field(), timer.sinceMillis(), gap));
         }
         store.learnTimers(plan.version(), plan.timing().deployedMillis(), unfired);
         store.learnTimerFields(plan.version(), timerFields(plan));

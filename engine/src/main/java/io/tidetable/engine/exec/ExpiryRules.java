@@ -3,7 +3,7 @@ package io.tidetable.engine.exec;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.store.Partition;
-import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -11,6 +11,7 @@ import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.engine.store.row.Undo;
 import io.tidetable.engine.store.row.Version;
 import io.tidetable.engine.store.row.VersionLog;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.engine.tuple.Slots;
 
 /**

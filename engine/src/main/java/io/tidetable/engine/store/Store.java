@@ -8,7 +8,9 @@ import io.tidetable.engine.spill.SpillSizes;
 import io.tidetable.engine.spill.SpilledRecords;
 import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.engine.store.row.Version;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.kind.TableKind;
 import java.util.BitSet;
@@ -73,6 +75,11 @@ public final class Store {
     /** For readers, which go by the timers of the job that ran their epoch. */
     public void learnTimers(int version, long deployedMillis, List<UnfiredTimers> byTable) {
         timersByVersion.put(version, new JobTimers(deployedMillis, byTable));
+    }
+
+    /** Those timers of a table, and the one in that field. */
+    public UnfiredTimers withTimer(UnfiredTimers others, int table, int field, long sinceMillis, TimerDates.Gap gap) {
+        return others.and(records, field, layout(table).offset(field), sinceMillis, gap);
     }
 
     /** For stubs, which keep their rows' timers. */

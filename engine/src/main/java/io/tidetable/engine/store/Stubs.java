@@ -9,6 +9,7 @@ import io.tidetable.engine.spill.Stub;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Version;
+import io.tidetable.engine.store.timer.HintedTable;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  * moves: unknown to any epoch. A stub's record lasts as long as the stub's slot, so the partition's gate guards both.
  */
 final class Stubs {
-    /** Gets a whole version by its address, and the index entry of its stub. */
-    interface Fetched {
-        void accept(long entry, long version);
-    }
-
     final SpilledRecords records;
     private final VersionedTable table;
     /** The size of the versions that the stubs stand for. */
@@ -165,7 +161,7 @@ final class Stubs {
     }
 
     /** Reads the versions of the stubs that some index entries refer to, in batches. */
-    void fetchAll(Longs entries, Fetched then) {
+    void fetchAll(Longs entries, HintedTable.Fetched then) {
         Longs batch = new Longs();
         for (int next = 0; next < entries.size(); batch.truncate(0)) {
             Fetch fetch = Fetch.begin(records);

@@ -1,6 +1,7 @@
 package io.tidetable.engine.store;
 
 import io.tidetable.engine.store.row.Version;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -5,6 +5,7 @@ import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Version;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;

@@ -16,6 +16,8 @@ import io.tidetable.engine.store.row.RowHeap;
 import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.engine.store.row.Version;
 import io.tidetable.engine.store.row.VersionLog;
+import io.tidetable.engine.store.timer.HintedTable;
+import io.tidetable.engine.store.timer.TableTimers;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * aborts. A chain may therefore end in a dangling reference, which only a read below the retained epochs would follow.
  * What is unlinked waits in {@link Limbo} until the partition's {@link Gate} says that no reader can hold it.
  */
-final class VersionedTable {
+final class VersionedTable implements HintedTable {
     /** The versions that an epoch replaced. */
     private static final class Replaced {
         /** Index entries for those in slots of the heap. One with no reference stands for a key that the epoch added. */
@@ -77,7 +79,28 @@ final class VersionedTable {
         index = new KeyIndex(pool, heap, limbo::addSegment);
     }
 
-    long rows() {
+    @Override
+    public KeyIndex index() {
+        return index;
+    }
+
+    @Override
+    public RowHeap heap() {
+        return heap;
+    }
+
+    @Override
+    public SpilledRecords records() {
+        return stubs.records;
+    }
+
+    @Override
+    public void fetchCold(Longs entries, Fetched then) {
+        stubs.fetchAll(entries, then);
+    }
+
+    @Override
+    public long rows() {
         return rows;
     }
 
@@ -296,7 +319,8 @@ final class VersionedTable {
     }
 
     /** The same for the whole rows of all the entries, of which only the hashes count. The cold ones are fetched together once one is opened. */
-    void warmRows(Longs entries) {
+    @Override
+    public void warmRows(Longs entries) {
         if (stubs.any()) stubs.expect(entries);
         for (int from = 0; from < entries.size(); from += ProbeBatch.SIZE) warmChains(entries, from, Integer.MAX_VALUE);
     }

@@ -6,7 +6,7 @@ import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.core.spi.engine.WatermarkPosition;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
-import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.wire.JobSpec;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.tidetable.engine.task;
 
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.plan.step.Watch;
-import io.tidetable.engine.store.ExpiryQueue;
-import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.engine.store.timer.ExpiryQueue;
+import io.tidetable.engine.store.timer.UnfiredTimers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntFunction;

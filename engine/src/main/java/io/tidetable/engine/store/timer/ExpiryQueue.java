@@ -1,4 +1,4 @@
-package io.tidetable.engine.store;
+package io.tidetable.engine.store.timer;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds the rows of one partition's published table in the epoch in which they expire, where the {@link Sweeper} would take a
+ * Finds the rows of one partition's published table in the epoch in which they expire, where the {@code Sweeper} would take a
  * minute. Like a {@link TimerQueue} it holds only hints: for each row with a deadline, one with its key's hash and that time or an
  * earlier one. It is never stored, and only an owner has it.
  *
@@ -23,7 +23,7 @@ public final class ExpiryQueue {
     /** Even if all rows expire at once, as in an outage, they are found in about this many epochs. */
     private static final int EPOCHS_PER_TABLE = 64;
 
-    private final VersionedTable table;
+    private final HintedTable table;
     private final TimeHeap hints;
     private final Longs entries = new Longs();
     /** The hashes of the rows that were last taken. Their epoch may not have removed them, or may have been aborted. */
@@ -34,7 +34,7 @@ public final class ExpiryQueue {
     /** How many hints an epoch looks at. Rows expire at the pace at which they were written, so it follows the busiest epoch. */
     private long steps = LEAST_STEPS;
 
-    ExpiryQueue(VersionedTable table, BlockPool pool) {
+    ExpiryQueue(HintedTable table, BlockPool pool) {
         this.table = table;
         hints = new TimeHeap(pool);
         build();
@@ -52,7 +52,7 @@ public final class ExpiryQueue {
         steps = Math.max(steps, Math.max(2 * writes, table.rows() / EPOCHS_PER_TABLE));
         writes = 0;
         while (!taken.isEmpty()) {
-            table.index.entriesOf((int) taken.removeLast(), entries);
+            table.index().entriesOf((int) taken.removeLast(), entries);
             hintEntries();
         }
         taken.trim();
@@ -82,9 +82,9 @@ public final class ExpiryQueue {
         int hash = hints.firstHash();
         do hints.removeFirst();
         while (hasDue(time) && hints.firstHash() == hash);
-        table.index.entriesOf(hash, entries);
+        table.index().entriesOf(hash, entries);
         while (!entries.isEmpty()) {
-            long row = table.heap.address((int) entries.removeLast());
+            long row = table.heap().address((int) entries.removeLast());
             int form = Version.form(row);
             if (Version.isTombstone(form)) continue;
             if (Version.isUnexpired(row, form, timeMillis)) {
@@ -99,13 +99,13 @@ public final class ExpiryQueue {
     private void build() {
         hints.clear();
         for (long from = 0; from < KeyIndex.HASH_LIMIT; hintEntries())
-            from = table.index.collect(from, KeyIndex.HASH_LIMIT, entries);
+            from = table.index().collect(from, KeyIndex.HASH_LIMIT, entries);
     }
 
     private void hintEntries() {
         while (!entries.isEmpty()) {
             long entry = entries.removeLast();
-            hint(KeyIndex.hash(entry), table.heap.address((int) entry));
+            hint(KeyIndex.hash(entry), table.heap().address((int) entry));
         }
     }
 

@@ -1,4 +1,4 @@
-package io.tidetable.engine.store;
+package io.tidetable.engine.store.timer;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
@@ -26,7 +26,7 @@ public final class TimerQueue {
     /** Where the timer lies among a row's fields. */
     final int offset;
 
-    private final VersionedTable table;
+    private final HintedTable table;
     private final int field;
     private final TimeHeap hints;
     private final Longs entries = new Longs();
@@ -37,7 +37,7 @@ public final class TimerQueue {
     private long addedBefore;
     private long added;
 
-    TimerQueue(VersionedTable table, BlockPool pool, int field, int offset) {
+    TimerQueue(HintedTable table, BlockPool pool, int field, int offset) {
         this.table = table;
         this.field = field;
         this.offset = offset;
@@ -102,9 +102,9 @@ public final class TimerQueue {
         do hints.removeFirst();
         while (hasDue(time) && hints.firstHash() == hash);
         taken.addPair(time, hash);
-        table.index.entriesOf(hash, entries);
+        table.index().entriesOf(hash, entries);
         while (!entries.isEmpty()) {
-            long row = table.heap.address((int) entries.removeLast());
+            long row = table.heap().address((int) entries.removeLast());
             int form = Version.form(row);
             long set = unfired.isLive(row, form, timeMillis) ? timerOf(row) : 0;
             // A timer that is set for an earlier time had an earlier hint, and so has been passed on already.
@@ -120,14 +120,14 @@ public final class TimerQueue {
     private void build() {
         hints.clear();
         for (long from = 0; from < KeyIndex.HASH_LIMIT; entries.truncate(0)) {
-            from = table.index.collect(from, KeyIndex.HASH_LIMIT, entries);
+            from = table.index().collect(from, KeyIndex.HASH_LIMIT, entries);
             Longs cold = new Longs();
             for (int i = 0; i < entries.size(); i++) {
-                long row = table.heap.address((int) entries.get(i));
+                long row = table.heap().address((int) entries.get(i));
                 if (Version.isStub(Version.form(row)) && Stub.lacks(row, field)) cold.add(entries.get(i));
                 else hint(entries.get(i), row);
             }
-            table.stubs.fetchAll(cold, this::hint);
+            table.fetchCold(cold, this::hint);
         }
     }
 
@@ -137,6 +137,6 @@ public final class TimerQueue {
     }
 
     private long timerOf(long row) {
-        return table.stubs.records.timer(row, field, offset);
+        return table.records().timer(row, field, offset);
     }
 }

@@ -1,4 +1,4 @@
-package io.tidetable.engine.store;
+package io.tidetable.engine.store.timer;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;

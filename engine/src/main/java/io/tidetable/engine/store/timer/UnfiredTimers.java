@@ -1,4 +1,4 @@
-package io.tidetable.engine.store;
+package io.tidetable.engine.store.timer;
 
 import io.tidetable.engine.spill.SpilledRecords;
 import io.tidetable.engine.store.row.Version;
@@ -26,7 +26,7 @@ public final class UnfiredTimers {
     }
 
     /** That of the cluster's restore, if it had one. */
-    final TimerDates.Gap gap;
+    public final TimerDates.Gap gap;
 
     private final List<Timer> timers;
 
@@ -36,18 +36,18 @@ public final class UnfiredTimers {
     }
 
     /** These and one more, of the same table. */
-    public UnfiredTimers and(Store store, int table, int field, long sinceMillis, TimerDates.Gap gap) {
-        var added = new Timer(store.records, field, store.layout(table).offset(field), sinceMillis);
+    public UnfiredTimers and(SpilledRecords records, int field, int offset, long sinceMillis, TimerDates.Gap gap) {
+        var added = new Timer(records, field, offset, sinceMillis);
         return new UnfiredTimers(
                 Stream.concat(timers.stream(), Stream.of(added)).toList(), gap);
     }
 
-    boolean isLive(long row, int form, long timeMillis) {
+    public boolean isLive(long row, int form, long timeMillis) {
         return Version.isUnexpired(row, form, timeMillis) || keep(row, form);
     }
 
     /** Whether one of the row's timers is set for a time from the first to just before the second. */
-    boolean anyBetween(long row, long from, long to) {
+    public boolean anyBetween(long row, long from, long to) {
         for (Timer timer : timers) {
             long time = timer.in(row);
             if (time >= from && time < to) return true;
