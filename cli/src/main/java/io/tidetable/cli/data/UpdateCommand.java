@@ -74,10 +74,9 @@ public final class UpdateCommand extends OneTableCommand {
         }
         if (!noWait) awaitReadable(session, update.row());
         report(
-                (conditions.isEmpty() ? "saved" : "applied") + " with stamp " + saved.stamp() + ", at position "
-                        + saved.position() + "; a repeat with --id "
-                        + Printable.printable(identity) + " gets this answer for "
-                        + saved.keyLifetime().toSeconds() + " s",
+                (conditions.isEmpty() ? "saved" : "applied") + "; for "
+                        + saved.keyLifetime().toSeconds() + " s, a repeat with --id " + Printable.printable(identity)
+                        + " changes nothing",
                 JsonObjects.object()
                         .put("stamp", saved.stamp())
                         .put("position", saved.position())
