@@ -117,8 +117,8 @@ public final class CompiledProgram implements Program {
                 task, epoch, timeMillis, TaskState.Mode.REPLAY, plan.tables().size());
         return inScratch(scratch -> {
             state.partition.overwrite(epoch, () -> {
-                if (state.partition.hasOutgrownSweep())
-                    state.partition.sweepAll(
+                if (state.partition.sweeps.hasOutgrownSweep())
+                    state.partition.sweeps.sweepAll(
                             updatesMillis(inputs, timeMillis), false, plan::reportedAfter, this::unfired);
                 foldAgain(scratch, state, inputs);
             });

@@ -25,7 +25,7 @@ final class ExpiryRules {
     }
 
     void sweep(Rows rows, long timeMillis) {
-        ((Partition) rows).sweepAll(timeMillis, true, this::reportedAfter, this::unfired);
+        ((Partition) rows).sweeps.sweepAll(timeMillis, true, this::reportedAfter, this::unfired);
     }
 
     void sweepQuiet(Rows rows, long epoch, long timeMillis) {
@@ -33,7 +33,7 @@ final class ExpiryRules {
     }
 
     void noteExpired(Rows rows, long epoch, long timeMillis) {
-        ((Partition) rows).noteExpired(epoch, timeMillis, this::reportedAfter, this::unfired);
+        ((Partition) rows).sweeps.noteExpired(epoch, timeMillis, this::reportedAfter, this::unfired);
     }
 
     private long reportedAfter(int table) {

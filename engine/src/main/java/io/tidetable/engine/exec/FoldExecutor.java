@@ -1,14 +1,11 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.core.spi.spill.Block;
-import io.tidetable.engine.buffer.EventTimeBufferQueue;
 import io.tidetable.engine.deadletter.DeadLetters;
 import io.tidetable.engine.deadletter.FailedUpdates;
 import io.tidetable.engine.definition.EventTimeBuffer;
-import io.tidetable.engine.derived.DeletedHistories;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.guard.DeepStack;
@@ -21,7 +18,6 @@ import io.tidetable.engine.input.RecordBatch;
 import io.tidetable.engine.input.RecordedInput;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
-import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.output.Appender;
 import io.tidetable.engine.output.ChangeFeeds;
 import io.tidetable.engine.plan.Plan;
@@ -39,10 +35,7 @@ import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.time.TimerService;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
-import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.RowUpdateReader;
-import io.tidetable.wire.catalog.Deadlines;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +57,6 @@ final class FoldExecutor {
     private final Activity activity;
     private final Watchdog watchdog;
     private final int version;
-    private final int firstRestoringStage;
     private final boolean beingRestored;
     private final boolean timersKeepRows;
     private final Sums sums = new Sums();
@@ -73,7 +65,8 @@ final class FoldExecutor {
     private final Appender appender;
     private final ChangeFeeds changes;
     private final AbandonedRows abandoned;
-    private final DeletedHistories deletedHistories;
+    private final PointUpdates updates;
+    private final RowImports imports;
     private final Expiries expiries = new Expiries();
     private final RecordBatch batch;
     private final ProbeBatch probes;
@@ -83,8 +76,6 @@ final class FoldExecutor {
     private final RecordedInput recorded = new RecordedInput();
     private final Buffer again = new Buffer();
     private final Buffer key = new Buffer();
-    private final RowUpdateReader update = new RowUpdateReader();
-    private final Warmer warmer = new Warmer(0);
     private final TimerService timerService;
     private int untilCheck;
     private long sectionBytes;
@@ -100,7 +91,6 @@ final class FoldExecutor {
         this.activity = activity;
         watchdog = program.watchdog;
         version = plan.version();
-        firstRestoringStage = plan.restoring(0).id();
         beingRestored = program.beingRestored;
         editors = new Editors(program.plan, program.store, program::unfired, sums);
         timersKeepRows = plan.timing().timers().stream().anyMatch(Timing.Timer::keepsRow);
@@ -110,11 +100,11 @@ final class FoldExecutor {
         changes = new ChangeFeeds(new ChangeFeeds.Worker(
                 plan, program.partitions, shuffle, editors, letters, activity, this::foldRecords));
         abandoned = new AbandonedRows(plan);
-        deletedHistories = new DeletedHistories(
-                plan.tables().stream().map(table -> table.shape().name()).toList());
         deadLetterStage = plan.stages().get(Plan.DEAD_LETTER_STAGE);
         batch = new RecordBatch(plan, hotKeys);
         probes = batch.probes;
+        updates = new PointUpdates(plan, shuffle, editors, changes, failedUpdates, probes, key);
+        imports = new RowImports(plan, editors, changes, beingRestored);
         streaks = new Streaks(plan);
         contexts = plan.stages().stream()
                 .map(stage -> new StageContext(stage, plan, shuffle, sums, activity.heap))
@@ -170,13 +160,10 @@ final class FoldExecutor {
         shuffle.sendFrom(task.partition.partition(), round + 1);
         sums.replaying(task.replaying);
         if (round == 0) {
-
             // Earlier releases let an update saturate. One that fails now leaves a dead letter, and so a recorded
             // input.
             boolean saturating = task.replaying && !RecordedInput.isOne(input.packed());
-            editors.forUpdates(task, () -> {
-                for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from, saturating);
-            });
+            updates.apply(task, saturating);
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
             if (!beingRestored)
@@ -212,45 +199,6 @@ final class FoldExecutor {
     /** Has the next record folded twice, so that even a trickle of input is checked. */
     void checkNext() {
         untilCheck = 0;
-    }
-
-    private void update(TaskState task, int from, boolean saturating) {
-        EncodedUpdates encoded = EncodedUpdates.of(task.updates);
-        int count = Math.min(ProbeBatch.SIZE, encoded.size() - from);
-        warmer.use(encoded.load(from, count));
-        for (int i = 0; i < count; i++)
-            probes.set(i, encoded.open(from + i, update).table(), update.keyHash());
-        editors.prefetch(task, probes, count, true);
-        for (int i = 0; i < count; i++) {
-            int table = encoded.open(from + i, update).table();
-            ChangeFeeds.OfTable feed = changes.of(task, table);
-            if (feed != null && shuffle.overflowed()) break;
-            if (feed != null && task.origins != null)
-                shuffle.treatment = task.origins.meet(update.bytes(), update.start(), update.length());
-            RowEditor row = editors.of(task, table);
-            long copy = key.fill(update.bytes(), update.start(), update.length()) - update.start();
-            if (feed == null) row.open(probes.probe(i), copy + update.keyStart(), update.keyLength());
-            else feed.opening(row, probes.probe(i), copy + update.keyStart(), update.keyLength());
-            EventTimeBufferQueue dropped = update.delete() && plan.isHeld(table) ? new EventTimeBufferQueue(row) : null;
-            try {
-                if (!row.apply(update, copy, saturating)) task.unapplied.add(from + i);
-                showWindows(task, table, row);
-                int index = from + i;
-                if (feed != null) feed.updated(row, () -> encoded.account(index));
-                boolean written = row.isWritten();
-                if (update.delete() && written)
-                    deletedHistories.afterDeleting(table, row, task.timeMillis, own -> editors.of(task, own));
-                row.commit();
-                if (dropped != null && written) dropped.deletePages();
-                if (update.delete() && written)
-                    plan.windowed(table).afterDeleting(row, panes -> editors.of(task, panes));
-            } catch (ArithmeticException overflow) {
-                row.rollBack();
-                task.unapplied.add(from + i);
-                if (!task.replaying) failedUpdates.add(update.decode(), overflow);
-            }
-        }
-        shuffle.treatment = Origins.Treatment.RUN;
     }
 
     private void runBatch(TaskState task, int round) {
@@ -312,7 +260,7 @@ final class FoldExecutor {
                 failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
             else if (failure != null) failure = attemptInTurn(failure, context, record, row, probe, seed);
             if (failure == null) {
-                if (windowed) showWindows(task, stage.table(), row);
+                if (windowed) editors.showWindows(task, stage.table(), row);
                 if (feed != null) feed.folded(row);
                 row.commit();
             } else if (task.replaying) {
@@ -326,12 +274,6 @@ final class FoldExecutor {
             }
         }
         record(task, from, unrecorded, end);
-    }
-
-    private void showWindows(TaskState task, int table, RowEditor row) {
-        WindowedTable windowed = plan.windowed(table);
-        if (row.isMadeAnew() && !windowed.running().isEmpty())
-            windowed.afterMaking(row, panes -> editors.of(task, panes));
     }
 
     /** Folds the {@link Streaks} with which a run starts, and returns the index after them. */
@@ -458,35 +400,13 @@ final class FoldExecutor {
         if (stage.id() == Plan.DEAD_LETTER_STAGE) {
             keep(task, record);
         } else if (stage.fold() == null) {
-            importRow(task, stage, record, probes.probe(index));
+            imports.apply(task, stage, record, probes.probe(index));
         } else if (stage.round() == round) {
             appender.append(task, stage.table(), record);
         } else if (!task.replaying) {
             shuffle.mark();
             shuffle.send(stage, record); // For a later round: a retried dead letter, or part of a union.
         }
-    }
-
-    /**
-     * An import is a change, as an update is. A restore is none, and nor is a row that says so by its {@link Deadlines deadline}, since the tables
-     * that derive from it are loaded too. The row that either replaces may have expired, and that is still to be reported.
-     */
-    private void importRow(TaskState task, Plan.Stage stage, Slots record, long probe) {
-        RowEditor row = editors.of(task, stage.table());
-        ChangeFeeds.OfTable feed = changes.of(task, stage.table());
-        if (feed == null) row.open(probe, record.address(stage.key()), record.length(stage.key()));
-        else feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
-        boolean imported = stage.id() < firstRestoringStage;
-        if (!beingRestored) plan.windowed(stage.table()).beforeImporting(record, imported ? 1 : 2, row);
-        if (imported) row.replace(record, 1);
-        else row.restore(record);
-        if (!beingRestored) showWindows(task, stage.table(), row);
-        if (feed != null) {
-            if (beingRestored) feed.noteExpiry();
-            else if (imported || Deadlines.isChange(record.number(record.shape().slot(1)))) feed.imported(row);
-            else feed.loaded(row);
-        }
-        row.commit();
     }
 
     private void keep(TaskState task, Slots letter) {

@@ -119,8 +119,14 @@ public final class BatchRead {
         scratch.out.fill(asked.bytes(), asked.keyStart(read), asked.keyLength(read));
         Buffer row;
         try {
-            row = partition.find(
-                    asked.table(read), (int) batch.hash(read), asked.fields(read), scratch, epoch, timeMillis);
+            row = PointReads.find(
+                    partition,
+                    asked.table(read),
+                    (int) batch.hash(read),
+                    asked.fields(read),
+                    scratch,
+                    epoch,
+                    timeMillis);
         } catch (Rows.ColdException _) {
             return;
         }

@@ -46,7 +46,7 @@ final class CheckpointCursor implements Rows.Cursor {
         this.since = since;
         this.epoch = epoch;
         this.walk = new TableWalk(since == 0 ? -1 : since, epoch);
-        this.rules = partition.sweepRules.asOf(epoch);
+        this.rules = partition.sweeps.rules.asOf(epoch);
         for (int number = 0; number < partition.tableCount(); number++) {
             VersionedTable rows = partition.existing(number);
             if (rows != null) rows.checkpointEpoch = epoch;

@@ -2,13 +2,8 @@ package io.tidetable.engine.store;
 
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.TableReader;
-import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
 import io.tidetable.engine.memory.Longs;
-import io.tidetable.engine.memory.Memory;
-import io.tidetable.engine.spill.Stub;
-import io.tidetable.engine.store.row.Chains;
-import io.tidetable.engine.store.row.FixedFields;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Patch;
 import io.tidetable.engine.store.row.Retention;
@@ -19,17 +14,14 @@ import io.tidetable.engine.store.timer.TimerQueue;
 import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.Projection;
 import io.tidetable.wire.Selection;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -49,7 +41,7 @@ public final class Partition implements Rows {
 
     private final int number;
     final Gate gate = new Gate(this::freeAll);
-    final SweepRules sweepRules = new SweepRules();
+    public final PartitionSweeps sweeps = new PartitionSweeps(this);
     private volatile VersionedTable[] tables = NO_TABLES;
 
     /** Theirs, so that a point read need not fetch the table. */
@@ -73,7 +65,6 @@ public final class Partition implements Rows {
     private volatile boolean holdsAborted;
 
     private boolean tidied;
-    private long sweptBytes;
 
     /** The job version whose timers the tables have queues for. */
     private int timersVersion = NO_TIMERS;
@@ -90,56 +81,12 @@ public final class Partition implements Rows {
 
     @Override
     public byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis) {
-        return read(table, key, epoch, timeMillis, false);
+        return PointReads.read(this, table, key, epoch, timeMillis, false);
     }
 
     @Override
     public byte @Nullable [] fetch(int table, byte[] key, long epoch, long timeMillis) {
-        return read(table, key, epoch, timeMillis, true);
-    }
-
-    private byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis, boolean fetches) {
-        int hash = (int) Partitioning.hash(key, 0, key.length);
-        Scratch scratch = Scratch.emptied();
-        scratch.out.fill(key, 0, key.length);
-        return readAt(epoch, () -> {
-            long version = version(table, hash, scratch, epoch);
-            VersionedTable rows = fetches ? existing(table) : null;
-            if (rows != null) version = rows.stubs.whole(version, epoch, scratch.row);
-            Buffer row = pack(table, version, Projection.ALL, scratch, timeMillis);
-            return row == null ? null : row.toArray();
-        });
-    }
-
-    /**
-     * The packed row of the key in {@code scratch.out}, or null. For a reader inside the gate.
-     *
-     * @throws ColdException if the row is in the spill file
-     */
-    @Nullable
-    Buffer find(int table, int hash, Projection fields, Scratch scratch, long epoch, long timeMillis) {
-        KeyIndex index = index(table);
-        int head = index == null ? 0 : index.find(hash, scratch.out.start(), scratch.out.size());
-        if (index == null || head == 0) return null;
-        if (!fields.isAll()
-                && FixedFields.pack(
-                        store.layout(table), index.heap.address(head), fields, epoch, timeMillis, scratch.packed))
-            return scratch.packed;
-        return pack(table, Chains.steadyAsOf(index.heap, head, epoch, scratch.row), fields, scratch, timeMillis);
-    }
-
-    private long version(int table, int hash, Scratch scratch, long epoch) {
-        KeyIndex index = index(table);
-        if (index == null) return 0;
-        int head = index.find(hash, scratch.out.start(), scratch.out.size());
-        return Chains.steadyAsOf(index.heap, head, epoch, scratch.row);
-    }
-
-    private @Nullable Buffer pack(int table, long row, Projection fields, Scratch scratch, long timeMillis) {
-        if (row == 0) return null;
-        if (Version.isStub(Version.form(row))) throw new ColdException(Stub.length(row));
-        if (!store.isLive(table, row, timeMillis)) return null;
-        return store.layout(table).pack(row, fields, scratch.packed);
+        return PointReads.read(this, table, key, epoch, timeMillis, true);
     }
 
     @Override
@@ -291,71 +238,12 @@ public final class Partition implements Rows {
         tidied = false;
         preparedEpoch = epoch;
         long floor = Math.min(retention.floor(), epoch - 1);
-        List<SweepRules.Rule> rules = rules(epoch, timeMillis, reportedAfter, unfired);
-        for (int number = 0; number < rules.size(); number++) {
-            SweepRules.Rule rule = rules.get(number);
-            VersionedTable table = tables[number];
-            if (table == null) continue;
-            table.heap.shrink();
-            table.sweeper.step(
-                    epoch, rule.timeMillis(), floor, wanted.checkpointed, rule.leavesExpired(), rule.unfired());
-        }
-        sweepRules.add(epoch, rules, retention.oldest());
-    }
-
-    /** Whether a load has added so much since its last {@link #sweepAll} that another costs little beside it. For the writer. */
-    public boolean hasOutgrownSweep() {
-        return rowBytes() > sweptBytes + sweptBytes / 4;
-    }
-
-    /**
-     * For a load, before the rows have readers or older versions: frees at once what the sweepers of epochs would in time.
-     *
-     * @param forgets whether tombstones go too, so that only a base can follow
-     */
-    public void sweepAll(
-            long timeMillis, boolean forgets, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
-        overwrite(0, () -> {
-            List<SweepRules.Rule> rules = rules(Long.MAX_VALUE, timeMillis, reportedAfter, unfired);
-            for (int number = 0; number < rules.size(); number++) {
-                VersionedTable table = tables[number];
-                if (table != null) table.sweeper.sweepAll(rules.get(number), forgets);
-            }
-            reclaim(retention);
-            for (VersionedTable table : tables) if (table != null) table.sweeper.compact();
-            reclaim(retention);
-            sweptBytes = rowBytes();
-        });
-    }
-
-    /** Has the bases of that committed epoch and later ones leave out what had expired in it. Any thread. */
-    public void noteExpired(
-            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
-        sweepRules.addIfAbsent(epoch, rules(epoch, timeMillis, reportedAfter, unfired));
-    }
-
-    private List<SweepRules.Rule> rules(
-            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
-        int count = tables.length;
-        List<SweepRules.Rule> rules = new ArrayList<>(count);
-        for (int number = 0; number < count; number++)
-            rules.add(new SweepRules.Rule(
-                    epoch,
-                    store.sweepMillis(number, timeMillis),
-                    reportedAfter.applyAsLong(number),
-                    unfired.apply(number)));
-        return rules;
+        sweeps.step(epoch, timeMillis, floor, wanted.checkpointed, retention.oldest(), reportedAfter, unfired);
     }
 
     private long memoryBytes() {
         long bytes = 0;
         for (VersionedTable table : tables) if (table != null) bytes += table.heap.pageBytes();
-        return bytes;
-    }
-
-    private long rowBytes() {
-        long bytes = 0;
-        for (int table = 0; table < tables.length; table++) bytes += rowBytes(table);
         return bytes;
     }
 
@@ -366,20 +254,6 @@ public final class Partition implements Rows {
         Longs entries = new Longs();
         for (byte[] key : keys) entries.add(KeyIndex.entry((int) Partitioning.hash(key, 0, key.length), 0));
         rows.warmRows(entries);
-    }
-
-    /** For the writer. It may give the keys of deleted rows too. */
-    public void forEachKey(int table, Consumer<byte[]> action) {
-        VersionedTable rows = existing(table);
-        if (rows == null) return;
-        var entries = new Longs();
-        for (long from = 0; from < KeyIndex.HASH_LIMIT; entries.truncate(0)) {
-            from = rows.index.collect(from, KeyIndex.HASH_LIMIT, entries);
-            for (int i = 0; i < entries.size(); i++) {
-                long row = rows.heap.address((int) entries.get(i));
-                action.accept(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row))));
-            }
-        }
     }
 
     /** For the writer. */
@@ -501,7 +375,7 @@ public final class Partition implements Rows {
     @Override
     public void abort(long epoch) {
         write(() -> {
-            sweepRules.abort(epoch);
+            sweeps.rules.abort(epoch);
             for (VersionedTable table : tables) if (table != null) table.abort(epoch);
             holdsAborted = true;
             if (store.writersSpill(false)) freeAborted();
@@ -570,6 +444,11 @@ public final class Partition implements Rows {
         longer[table] = more[table].index;
         indexes = longer;
         return more[table];
+    }
+
+    /** Frees what the retention no longer holds. For the writer. */
+    void reclaim() {
+        reclaim(retention);
     }
 
     private void reclaim(Retention wanted) {

@@ -8,6 +8,7 @@ import io.tidetable.engine.store.WriterSpill;
 import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Sums;
+import io.tidetable.engine.window.WindowedTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.function.IntFunction;
 /** One thread's row editors, one for each table, bound to the partition that it is working on as they are needed. */
 public final class Editors {
 
+    private final Plan plan;
     private final Store store;
     private final IntFunction<UnfiredTimers> unfired;
     private final Sums sums;
@@ -26,6 +28,7 @@ public final class Editors {
     private boolean updating;
 
     public Editors(Plan plan, Store store, IntFunction<UnfiredTimers> unfired, Sums sums) {
+        this.plan = plan;
         this.store = store;
         this.unfired = unfired;
         this.sums = sums;
@@ -57,6 +60,12 @@ public final class Editors {
         updates.run();
         if (updating) release(task);
         updating = false;
+    }
+
+    /** For a row that has just been written: if that made it anew, its windows are told. */
+    public void showWindows(TaskState task, int table, RowEditor row) {
+        WindowedTable windowed = plan.windowed(table);
+        if (row.isMadeAnew() && !windowed.running().isEmpty()) windowed.afterMaking(row, panes -> of(task, panes));
     }
 
     /** Leaves the partition, keeping its digests. */
