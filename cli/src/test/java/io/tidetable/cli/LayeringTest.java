@@ -1,5 +1,6 @@
 package io.tidetable.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -8,9 +9,13 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidetable.client.Operator;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.internal.Client;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -23,6 +28,7 @@ import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,6 +36,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +85,38 @@ class LayeringTest {
                 .beFreeOfCycles()
                 .ignoreDependency(resideInAPackage("io.tidetable.client"), resideInAPackage("io.tidetable.client.*.."))
                 .check(PRODUCT);
+    }
+
+    /** The public interfaces have static factories, so they must name their implementation. Nothing else may. */
+    @Test
+    void onlyTheFactoriesKnowTheClientsImplementation() {
+        noClasses()
+                .that(not(belongToAnyOf(Tidetable.class, Operator.class, Client.class)))
+                .should()
+                .dependOnClassesThat(belongToAnyOf(Client.class))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void noReadOrUpdateUsesAnOperatorsProcedure() {
+        String[] procedures = {"io.tidetable.client.internal.admin", "io.tidetable.client.internal.erasure"};
+        noClasses()
+                .that(resideOutsideOfPackages(procedures).and(not(belongToAnyOf(Client.class))))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(procedures))
+                .check(PRODUCT);
+    }
+
+    /** The packages of the job API and of the Java client are exempt, since users import their classes. */
+    @Test
+    void noPackageHasOverThirtyClasses() {
+        Map<String, Long> sizes = PRODUCT.stream()
+                .filter(type -> type.isTopLevelClass() && !type.getSimpleName().equals("package-info"))
+                .map(JavaClass::getPackageName)
+                .filter(name ->
+                        !List.of("io.tidetable.api", "io.tidetable.client").contains(name))
+                .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+        assertThat(sizes).allSatisfy((name, size) -> assertThat(size).as(name).isLessThanOrEqualTo(30));
     }
 
     @Test

@@ -28,16 +28,15 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.TimedKey;
 import io.tidetable.client.internal.admin.ClientAdmin;
 import io.tidetable.client.internal.admin.JobDeploys;
-import io.tidetable.client.internal.admin.JointEraser;
+import io.tidetable.client.internal.admin.Reports;
+import io.tidetable.client.internal.erasure.JointEraser;
 import io.tidetable.client.internal.jobs.JobClients;
-import io.tidetable.client.internal.jobs.JointStatus;
 import io.tidetable.client.internal.net.Call;
 import io.tidetable.client.internal.net.ClusterView;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.JobRoute;
 import io.tidetable.client.internal.net.Link;
 import io.tidetable.client.internal.net.MapCall;
-import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.produce.SendCall;
 import io.tidetable.client.internal.produce.StreamBatch;
 import io.tidetable.client.internal.produce.StreamProducer;
@@ -46,11 +45,9 @@ import io.tidetable.client.internal.scan.PinnedSnapshot;
 import io.tidetable.client.internal.update.ClientSession;
 import io.tidetable.client.internal.update.Routing;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.Usage;
 import io.tidetable.wire.batch.StreamState;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,9 +63,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link Tidetable}. Nothing in this package is for users. */
 public final class Client implements Tidetable {
-    /** A node that reaches no controller takes about this long to fall back on its own view. */
-    private static final Duration STATUS_WAIT = Duration.ofSeconds(2);
-
     private static final Duration CURRENT_MAP_WAIT = Duration.ofNanos(2 * Call.GRACE_NANOS);
     private static final int KEY_DATE_INTERVALS = 10;
 
@@ -364,46 +358,30 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<Status> status() {
-        return jobId().isMain()
-                ? ownStatus().thenCompose(own -> JointStatus.of(own, this::ownStatusOf))
-                : ownStatus().thenApply(own -> JointStatus.alone(own, jobId().name()));
+        return reports().status();
     }
 
     @Override
     public CompletableFuture<Status> status(String job) {
-        return ownStatusOf(job).thenApply(own -> JointStatus.alone(own, job));
-    }
-
-    private CompletableFuture<Status> ownStatusOf(String job) {
-        return jobs.named(job).thenCompose(client -> ((Client) client).ownStatus());
+        return reports().status(job);
     }
 
     @Override
     public CompletableFuture<String> metrics(String job, String address) {
-        return jobs.named(job)
-                .thenCompose(client -> {
-                    Dispatcher other = ((Client) client).dispatcher;
-                    JobRoute route = other.view().route();
-                    var call = new NodeCall<>(other, Reply.Metrics.class, Request.GetMetrics::new);
-                    return other.submit(call.onceTo(route == null ? address : route.processOn(address))
-                            .taking(STATUS_WAIT));
-                })
-                .thenApply(reply -> new String(reply.text(), StandardCharsets.UTF_8));
-    }
-
-    private JointEraser erasures() {
-        return new JointEraser(this, jobs, job -> ((Client) job).dispatcher);
-    }
-
-    private CompletableFuture<Status> ownStatus() {
-        var call = new NodeCall<>(dispatcher, Reply.StatusReport.class, Request.GetStatus::new);
-        return dispatcher.submit(call.taking(STATUS_WAIT)).thenApply(Reply.StatusReport::status);
+        return reports().metrics(job, address);
     }
 
     @Override
     public CompletableFuture<Usage> usage(String address) {
-        var call = new NodeCall<>(dispatcher, Reply.UsageReport.class, Request.GetUsage::new);
-        return dispatcher.submit(call.onceTo(address).taking(STATUS_WAIT)).thenApply(Reply.UsageReport::usage);
+        return reports().usage(address);
+    }
+
+    private Reports reports() {
+        return new Reports(dispatcher, job -> jobs.named(job).thenApply(client -> ((Client) client).dispatcher));
+    }
+
+    private JointEraser erasures() {
+        return new JointEraser(this, jobs, job -> ((Client) job).dispatcher);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.Where;
+import io.tidetable.client.internal.erasure.JointEraser;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.produce.SendCall;

@@ -1,4 +1,4 @@
-package io.tidetable.client.internal.admin;
+package io.tidetable.client.internal.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package io.tidetable.client.internal.admin;
+package io.tidetable.client.internal.erasure;
 
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;

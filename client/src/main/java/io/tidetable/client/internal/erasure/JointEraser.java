@@ -1,4 +1,4 @@
-package io.tidetable.client.internal.admin;
+package io.tidetable.client.internal.erasure;
 
 import static java.util.function.Predicate.not;
 
@@ -10,7 +10,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
-import io.tidetable.client.internal.admin.Eraser.Upstreams;
+import io.tidetable.client.internal.erasure.Eraser.Upstreams;
 import io.tidetable.client.internal.jobs.JobClients;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.wire.AdminRequest;

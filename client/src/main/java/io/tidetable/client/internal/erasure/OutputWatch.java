@@ -1,4 +1,4 @@
-package io.tidetable.client.internal.admin;
+package io.tidetable.client.internal.erasure;
 
 import static java.util.function.Predicate.not;
 
