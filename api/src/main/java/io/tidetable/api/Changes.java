@@ -7,6 +7,7 @@ package io.tidetable.api;
  */
 public interface Changes extends Flow {
     enum Cause {
+        /** A fold, which may be a timer's. */
         FOLD,
         /** A point update, or an import. */
         UPDATE,

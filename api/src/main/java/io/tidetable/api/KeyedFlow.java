@@ -47,6 +47,8 @@ public interface KeyedFlow {
      * <p>A waiting record takes 12 bytes plus its fields. A key with over 990,000 bytes waiting gets further rows,
      * whose keys start with {@code page:}. After a deploy, waiting records need not meet a new {@code key} or lower
      * bound.
+     *
+     * @param time the field with the time of this flow's records. After a {@code map}, it is not the field that moves the clock.
      */
     KeyedFlow inEventTime(EventTime clock, IntegerField time);
 

@@ -14,7 +14,10 @@ public interface Tuple {
 
     String get(StringField field);
 
-    /** A copy of the bytes. */
+    /**
+     * A copy of the bytes. Like reading a string, this allocates. In a busy stage, prefer {@link #length}, {@link #byteAt},
+     * {@link #hash}, {@link #crc32c} and the {@code set} that copies from another record, which do not.
+     */
     byte[] get(BytesField field);
 
     /** The value's length in bytes. */

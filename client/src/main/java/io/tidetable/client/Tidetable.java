@@ -81,7 +81,10 @@ public interface Tidetable extends Operator {
         return session;
     }
 
-    /** Makes up a key for {@link Update#withKey(String)} that is never applied twice, however late it is sent again. It suits every job's tables. */
+    /**
+     * Makes up a key for {@link Update#withKey(String)} that is never applied twice, however late it is sent again. It suits every job's tables.
+     * It lasts for 1,400 epochs from its making. On another job's table it counts as a {@link TimedKey}.
+     */
     CompletableFuture<DatedKey> newKey();
 
     /**
@@ -161,6 +164,7 @@ public interface Tidetable extends Operator {
 
     /**
      * A page of at most {@code limit} rows that pass the filter. The first page shows everything acknowledged so far. Blocks.
+     * It is much slower than a query, since every row comes to the client.
      *
      * @throws RefusedException EPOCH_GONE if the cursor has gone unused for a minute, or a node has been lost
      */

@@ -34,11 +34,15 @@ public record Deployment(
         return new Deployment(true, new JobSpec(new byte[0], parameters), List.of(), List.of(), List.of(), ANY_VERSION);
     }
 
+    /** Removes these running parameters, as {@code job deploy --drop-param} does. */
     public Deployment withoutParameters(Collection<String> names) {
         return new Deployment(keepsJar, job, List.copyOf(names), droppedDuties, changesSince, basis);
     }
 
-    /** Accepts the loss of these duties. A deploy that drops any other is refused. */
+    /**
+     * Accepts the loss of these duties, as {@code job deploy --drop} does. A deploy that drops any other is refused.
+     * It also takes {@code --renamed} and {@code --replaced}, as in {@code Duty.parse("renamed:orders.cents=amount")}.
+     */
     public Deployment dropping(Collection<Duty> duties) {
         return new Deployment(keepsJar, job, droppedParameters, List.copyOf(duties), changesSince, basis);
     }
