@@ -223,6 +223,7 @@ Each page records one decision or check: the problem, the options with their num
 - [The timetables on one machine](timetables-on-one-machine.md). The fault timetables in namespaces, and their runs.
 - [The last timetables on separate machines](timetables-on-separate-machines.md). Their last runs on seven machines.
 - [A new user's trial](new-user-trial.md). A model tried an early build from the manual alone.
+- [A trial of the manual of 0.9.0](manual-trial-of-0.9.md). A model wrote and ran a job from the manual alone, which misled it only about backups of named jobs.
 - [Review of the design](design-review.md). A review of the design after the first release.
 - [Review of what no reviewer had read](review-before-release.md). A review of what no reviewer had read.
 - [The independent check](independent-check.md). The outside checker, and its first 577 faults.
