@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -55,14 +56,11 @@ public final class StatusText {
     }
 
     private void summary(Status status) {
+        Optional<String> namedJob =
+                status.jobs().stream().findFirst().map(JobStatus::name).filter(name -> !name.equals(JobDirectory.MAIN));
         add(
                 "%s is %s",
-                status.jobs().stream()
-                        .findFirst()
-                        .map(JobStatus::name)
-                        .filter(name -> !name.equals(JobDirectory.MAIN))
-                        .map(name -> "Job " + name)
-                        .orElse("Cluster " + status.cluster()),
+                namedJob.map(name -> "Job " + name).orElse("Cluster " + status.cluster()),
                 status.healthy() ? "healthy" : status.serving() ? "serving, but NOT HEALTHY" : "NOT FULLY SERVING");
         problems(status);
         if (status.jobs().size() > 1) {
@@ -83,11 +81,13 @@ public final class StatusText {
         add(
                 "Partitions  %d: %d recovering, %d short of copies, %d moving",
                 partitions.total(), partitions.recovering(), partitions.shortOfCopies(), partitions.moving());
-        add(
-                "Restart     %s",
-                status.readyForRestart()
-                        ? "the next node may be restarted"
-                        : "wait before you restart a node, until the status of all jobs allows it");
+        // Only the cluster's status covers all jobs, which a restart stops alike.
+        if (namedJob.isEmpty())
+            add(
+                    "Restart     %s",
+                    status.readyForRestart()
+                            ? "the next node may be restarted"
+                            : "wait before you restart a node, until the status of all jobs allows it");
         add("Recovery    losing a node would take about %.1f s of replay", partitions.recoveryMillis() / 1000.0);
         if (!status.controller().isEmpty()) add("Retries     %s", knownKeys(status.keysKnownSinceMillis()));
         status.recentEpochs().stream()

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -63,6 +64,13 @@ public final class ExtractCommand implements Callable<Integer> {
         PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
         address.backup().ifPresent(name -> result.put("backup", name));
         if (!json) out.println("reading " + all.getFirst().folder());
+        if (!json && job == null && all.size() > 1)
+            out.println("extracting the job main; add --job for one of: "
+                    + all.stream()
+                            .skip(1)
+                            .map(JobBackup::name)
+                            .map(Printable::printable)
+                            .collect(Collectors.joining(", ")));
         for (String table : tables.isEmpty() ? extractor.names() : tables) {
             long lines = extractor.extract(table, folder);
             result.withObjectProperty("lines").put(table, lines);

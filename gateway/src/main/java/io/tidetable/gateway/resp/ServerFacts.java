@@ -18,6 +18,8 @@ final class ServerFacts {
             new Entry("scan", -2, "readonly", 0),
             new Entry("tt.query", -2, "readonly", 0),
             new Entry("tt.watch", -4, "readonly", 0),
+            new Entry("tt.history", 2, "readonly", 1),
+            new Entry("tt.asof", -3, "readonly", 1),
             new Entry("hexists", 3, "readonly", 1),
             new Entry("hlen", 2, "readonly", 1),
             new Entry("hkeys", 2, "readonly", 1),

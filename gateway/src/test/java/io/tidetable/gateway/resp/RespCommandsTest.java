@@ -9,8 +9,12 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -40,6 +44,18 @@ class RespCommandsTest {
     @Test
     void infoSaysThatClusterCommandsWork() throws IOException {
         assertThat(talk("INFO\r\n")).contains("\r\ncluster_enabled:1\r\n");
+    }
+
+    /** A client in cluster mode refuses to send a command that the server has not listed. */
+    @Test
+    void listsEveryCommandOfItsOwnThatTheManualNames() throws IOException {
+        List<String> documented = Pattern.compile("TT\\.[A-Z]+")
+                .matcher(Files.readString(Path.of("../docs/redis.md")))
+                .results()
+                .map(name -> name.group().toLowerCase(Locale.ROOT))
+                .toList();
+        assertThat(documented).isNotEmpty();
+        assertThat(talk("COMMAND LIST\r\n").lines()).containsAll(documented);
     }
 
     @Test
