@@ -1,5 +1,6 @@
 package io.tidetable.cli.admin;
 
+import io.tidetable.cli.command.PlainNames;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.TopicProgress;
@@ -28,12 +29,15 @@ final class JobViewText {
         return Stream.of(
                         table(
                                 List.of("STAGE", "RECORDS", "TIME", "DEAD LETTERS", "STATE"),
-                                view.stages().stream().map(JobViewText::row)),
+                                view.stages().stream()
+                                        .map(stage -> row(PlainNames.stage(stage.name(), view, sizes), stage))),
                         table(
                                 List.of("TABLE", "ROWS", "SIZE"),
                                 sizes.stream()
                                         .map(size -> List.of(
-                                                size.name(), number(size.rows()), StatusText.mebibytes(size.bytes())))),
+                                                PlainNames.table(size.name()),
+                                                number(size.rows()),
+                                                StatusText.mebibytes(size.bytes())))),
                         table(
                                 List.of("SOURCE", "KAFKA TOPIC", "OFFSETS BEHIND", "LAG", "STATE"),
                                 view.topics().stream().map(JobViewText::row)))
@@ -45,9 +49,9 @@ final class JobViewText {
         return Stream.concat(Stream.of(heading), rows).toList();
     }
 
-    private static List<String> row(JobView.Stage stage) {
+    private static List<String> row(String name, JobView.Stage stage) {
         return List.of(
-                stage.name(),
+                name,
                 number(stage.records()),
                 number(stage.busyMillis()) + " ms",
                 number(stage.deadLetters()),

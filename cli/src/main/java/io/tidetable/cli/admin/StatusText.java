@@ -1,5 +1,6 @@
 package io.tidetable.cli.admin;
 
+import io.tidetable.cli.command.PlainNames;
 import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobDirectory;
@@ -180,8 +181,11 @@ public final class StatusText {
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("HOT KEY", "TABLE", "RECORDS", "SHARE"));
         for (Status.HotKey key : keys)
-            rows.add(
-                    List.of(key.key(), key.table(), Long.toString(key.records()), Math.round(100 * key.share()) + "%"));
+            rows.add(List.of(
+                    key.key(),
+                    PlainNames.table(key.table()),
+                    Long.toString(key.records()),
+                    Math.round(100 * key.share()) + "%"));
         table(rows);
     }
 

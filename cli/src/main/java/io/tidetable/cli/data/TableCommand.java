@@ -3,6 +3,7 @@ package io.tidetable.cli.data;
 import io.tidetable.cli.command.DataCommand;
 import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.cli.command.OneTableCommand;
+import io.tidetable.cli.command.PlainNames;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
@@ -33,7 +34,7 @@ public final class TableCommand {
         public void run(Tidetable client) {
             var json = JsonObjects.object();
             var tables = json.putArray("tables");
-            var text = new StringBuilder(String.format("%-16s %-32s %15s %19s", "job", "table", "rows", "bytes"));
+            var text = new StringBuilder(String.format("%-16s %-40s %15s %19s", "job", "table", "rows", "bytes"));
             for (JobStatus job : jobsOf(client)) {
                 if (!job.hasController()) {
                     remark("job " + job.name() + " is " + job.state() + ", so the sizes of its tables are unknown");
@@ -45,9 +46,9 @@ public final class TableCommand {
                 for (Status.TableSize size : status.tables()) {
                     text.append(String.format(
                             Locale.ROOT,
-                            "%n%-16s %-32s %,15d %,19d",
+                            "%n%-16s %-40s %,15d %,19d",
                             job.name(),
-                            size.name(),
+                            PlainNames.table(size.name()),
                             size.rows(),
                             size.bytes()));
                     tables.addObject()
