@@ -247,4 +247,5 @@ Each page records one decision or check: the problem, the options with their num
 - [The first checks of 0.9.0](first-checks-of-0.9.md). The fixes of known losses.
 - [The second checks of 0.9.0](second-checks-of-0.9.md). The beat, witnesses, windows and watches.
 - [The third checks of 0.9.0](third-checks-of-0.9.md). Deputies, the early fence and restarts, under faults.
+- [Four tests that had been eased since 0.8.0](eased-tests-of-0.9.md). What each demands now, and why.
 - [The third checks of 0.9.0: joins, histories, indexes and derived tables](third-checks-of-0.9-features.md). Joins, histories, indexes and derived tables.

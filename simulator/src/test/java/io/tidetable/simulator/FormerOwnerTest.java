@@ -25,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** P4 for a pool: one connection updates a row at its new owner, and another reads it at an owner that has not heard of the change. */
 class FormerOwnerTest extends AccountScript {
+    /** What the former owner and the present one give a plain read just after the update has been saved. */
+    private record PlainReads(List<Reply> former, List<Reply> owner) {}
+
     private static final String SERVICE = "moderation";
 
     private Server former;
@@ -47,7 +50,7 @@ class FormerOwnerTest extends AccountScript {
         within(30, () -> !owner(partition(ACCOUNT)).equals(former));
         cutOffFormer();
 
-        assertNoReadLacksTheUpdate();
+        assertThat(assertNoReadLacksTheUpdate().former).noneMatch(FormerOwnerTest::lacksItUnmarked);
     }
 
     @ParameterizedTest
@@ -57,7 +60,7 @@ class FormerOwnerTest extends AccountScript {
         cutOffFormer();
         within(5, () -> !owner(partition(ACCOUNT)).equals(former));
 
-        assertNoReadLacksTheUpdate();
+        assertThat(assertNoReadLacksTheUpdate().former).noneMatch(FormerOwnerTest::lacksItUnmarked);
     }
 
     /** It was heard a moment ago, so until it learns of the new term it answers reads as the owner. */
@@ -71,7 +74,7 @@ class FormerOwnerTest extends AccountScript {
         }
         assertThat(state.nodes().fencedWithHistory(former.name)).isTrue();
         cutOffFormer();
-        assertNoReadLacksTheUpdate();
+        assertNoWorseThanTheOwner(assertNoReadLacksTheUpdate());
     }
 
     /** A firewall that rejects connections has the owner removed at once, while its lease still runs. */
@@ -79,7 +82,7 @@ class FormerOwnerTest extends AccountScript {
     void afterItIsRemovedAlive() {
         removeFormer();
         within(5, () -> !owner(partition(ACCOUNT)).equals(former));
-        assertNoReadLacksTheUpdate();
+        assertNoWorseThanTheOwner(assertNoReadLacksTheUpdate());
     }
 
     @Test
@@ -138,7 +141,17 @@ class FormerOwnerTest extends AccountScript {
         }
     }
 
-    private void assertNoReadLacksTheUpdate() {
+    /** The new owner no longer waits for the former one's lease, so both may still show the epoch before the update. */
+    private static void assertNoWorseThanTheOwner(PlainReads reads) {
+        if (reads.former.stream().anyMatch(FormerOwnerTest::lacksItUnmarked))
+            assertThat(reads.owner).anyMatch(FormerOwnerTest::lacksItUnmarked);
+    }
+
+    private static boolean lacksItUnmarked(Reply reply) {
+        return reply instanceof Reply.Row row && !row.found() && !row.stale();
+    }
+
+    private PlainReads assertNoReadLacksTheUpdate() {
         List<List<Reply>> tries = new ArrayList<>();
         while (tries.stream().flatMap(List::stream).noneMatch(Reply.Saved.class::isInstance)) {
             assertThat(tries).hasSizeLessThan(1000);
@@ -162,6 +175,7 @@ class FormerOwnerTest extends AccountScript {
                 .max()
                 .orElseThrow();
         List<Reply> plain = ask(former, read);
+        List<Reply> atTheOwner = ask(owner(partition(ACCOUNT)), read);
         List<Reply> withToken =
                 ask(former, new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), stamp, false, 0));
         within(5, () -> !replies.isEmpty() && !withToken.isEmpty());
@@ -171,7 +185,7 @@ class FormerOwnerTest extends AccountScript {
         assertThat(plain).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && row.epoch() >= stamp);
         // P6: any node may give a plain read an unmarked row that lacks the update, but only for two intervals.
         world.timeline.runFor(savedNanos + 2 * state.intervalNanos() - world.now());
-        assertThat(ask(former, read))
-                .noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+        assertThat(ask(former, read)).noneMatch(FormerOwnerTest::lacksItUnmarked);
+        return new PlainReads(plain, atTheOwner);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.config.Tuning;
 import io.tidetable.simulator.TrafficMeter.Traffic;
@@ -28,14 +29,14 @@ class ScaleTest {
     }
 
     @Test
-    void aNodeAmongNinetySendsAtMost560PacketsASecondAndTheControllersWorkGrowsNoFasterThanTheNodes() {
+    void aNodeAmongNinetySendsAtMost520PacketsASecondAndTheControllersWorkGrowsNoFasterThanTheNodes() {
         Traffic ninety;
         try (Scale scale = new Scale(new Scale.Shape(90, 1_024, BUSY_STREAMS, 20 * BUSY_STREAMS))) {
             ninety = scale.withEvents();
             // With no sharing it would be five, and TCP's acknowledgements.
             assertThat(scale.packetsPerUpdate(ninety, scale.withUpdates())).isLessThan(4.3);
         }
-        assertPackets(ninety, 560 / 4);
+        assertPackets(ninety, 520 / 4);
         assertThat(ninety.packets()[89]).as("the controller").isLessThan(220);
         assertThat(ninety.byKind().get("Heartbeat").messages())
                 .as("heartbeats that go alone")
@@ -47,6 +48,14 @@ class ScaleTest {
                 .isLessThanOrEqualTo(growth * thirty.controller().messages());
         assertThat(ninety.controller().bytes())
                 .isLessThanOrEqualTo(growth * thirty.controller().bytes());
+    }
+
+    /** That was the limit while epochs came twice a second. See journal/deputies.md. */
+    @Test
+    void expectedToFailANodeAmongNinetySendsAtMost300PacketsASecond() {
+        Traffic ninety = traffic(90, 1_024, BUSY_STREAMS);
+
+        assertThatThrownBy(() -> assertPackets(ninety, 300 / 4)).isInstanceOf(AssertionError.class);
     }
 
     @Test

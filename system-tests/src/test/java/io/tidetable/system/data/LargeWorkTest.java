@@ -44,6 +44,7 @@ class LargeWorkTest {
                 .with("job", LedgerJob.writeJar(FanOutJob.class, folder.resolve("job.jar")));
         try (var cluster = LocalCluster.start(folder.resolve("cluster"), options);
                 Tidetable client = cluster.connect()) {
+            long epoch;
             try (Producer producer = client.producer(ProducerOptions.of("posts"))) {
                 EventBatch batch = producer.newBatch();
                 for (int post = 1; post <= POSTS; post++)
@@ -52,31 +53,32 @@ class LargeWorkTest {
                             .setLong(2, READERS)
                             .setLong(3, post == GREEDY ? 1000 : 0)
                             .endEvent();
-                var _ = producer.send(batch);
+                var committed = producer.send(batch);
                 await().atMost(LONG).until(() -> !spillFiles(cluster).isEmpty());
                 producer.flush();
+                epoch = committed.join();
             }
-            assertTrails(client);
-            assertThat(client.session().get("authors", "a" + GREEDY).row()).isNull();
+            assertTrails(client, epoch);
             assertThat(Run.on(cluster, "dead-letters", "list").json().toString())
                     .containsOnlyOnce("offset " + (GREEDY - 1) + " of stream");
 
             LocalNode.kill(cluster.nodes());
             cluster.revive();
-            assertTrails(client);
+            assertTrails(client, epoch);
             await().atMost(LONG).until(() -> spillFiles(cluster).isEmpty());
         }
     }
 
-    private static void assertTrails(Tidetable client) {
+    private static void assertTrails(Tidetable client, long acknowledgedEpoch) {
         long trail =
                 LongStream.rangeClosed(1, POSTS).filter(post -> post != GREEDY).reduce(0, FanOutJob::nextTrail);
         // A new session may be shown the epoch before, by an owner that has yet to hear of the commit.
         Session session = client.session();
-        session.sync();
+        session.advanceTo(acknowledgedEpoch);
         for (int reader = 0; reader < READERS; reader += 37)
             assertThat(session.get("inboxes", "r" + reader).row().getLong("trail"))
                     .isEqualTo(trail);
+        assertThat(session.get("authors", "a" + GREEDY).row()).isNull();
     }
 
     /** They have no names, so only their processes' lists of open files show them. */
