@@ -123,7 +123,7 @@ The stall of 8 s after a repair did not recur, and its cause is still unknown.
 The controller had lost a healthy node's heartbeats, and fenced that node for silence. In the next check period other nodes were blamed for long waits too, and the limit, which is eight times the third worst measure, rose from 8 to 1,456 ms.
 It then fell by a quarter in each period, so the controller was fenced 13 s later. It kept the lead for eight more periods. Whether the real run of 25 s went the same way is not known.
 
-The next step is to stop one period from setting the limit for ten, and to have a controller whose own answers are late hand over before it fences anybody for silence.
+The next step is to stop one period from setting the limit for ten, and to have a controller whose own answers are late hand over before it fences anybody for silence. Both change the rule for every fault, so they were left for after the release. `WeatherTest` has that run, and expects it to fail.
 
 ## Tests that changed
 

@@ -37,7 +37,7 @@ Most finds lay where a new feature met something outside its own job: a later st
 ## Two definitions
 
 - **A source that began with two names, one of which 0.8.0 dropped** [stands as a definition](bugs/fields-newer-name-dropped-before-upgrade.md). A dropped newer name and a dropped unrelated field leave the same catalog and the same events.
-- **A named job's table called `SOURCE_time`** was [refuted in part](bugs/jobs-clock-hides-other-jobs-table.md), by reading. Only a listing and the key `now` are ambiguous. Other keys are now refused. That is tested against scripted nodes, and not on a cluster of 0.7.0.
+- **A named job's table called `SOURCE_time`** was [refuted in part](bugs/jobs-clock-hides-other-jobs-table.md), by reading. Only a listing and the key `now` are ambiguous. The nodes now refuse other keys.
 
 ## Changed tests
 

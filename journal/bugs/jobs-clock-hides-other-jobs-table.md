@@ -17,4 +17,7 @@ We first said that of all requests, and an independent check refuted it: a water
 
 At first the client refused, which left a client of 0.8.0 with the wrong answer, and missed imports. That code is gone. The price is that an `erase` by 0.8.0's command fails on such a cluster, because it looks for its keys in every table of `main`.
 
+**On real processes,** a cluster of 0.7.0 was given the clash, and then ran 0.8.0 and this build in turn. On nodes of 0.8.0, the Java client of 0.8.0 found no row, and its delete was "saved". On the new nodes its `get`, `getAll` and delete were refused, as were the new client's, and reads by HTTP and Redis.
+The key `now`, a read that named the job, and a backup by 0.8.0's command still worked.
+
 **Test.** `ChangingAJobTest.noTableMayShareItsNameWithAWatermarkOfMain`, and `HiddenTableTest`.

@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
@@ -67,6 +68,17 @@ class DrainedVoterTest extends Script {
 
         assertThat(shown().holdsCopies()).isFalse();
         assertThat(shown().state()).isEqualTo("draining");
+    }
+
+    /** A node that got SIGTERM ends as soon as it holds no copies. */
+    @Test
+    void expectedToFailAVoterThatHasHandedOverHasGivenItsVoteToTheSpareNode() {
+        answer(voter, new AdminRequest.HandOver(0, voter.name));
+        for (int poll = 0; poll < 600 && shown().holdsCopies(); poll++) world.timeline.runFor(100 * MILLI);
+        Status.NodeStatus leaver = shown();
+        assertThat(leaver.holdsCopies()).isFalse();
+
+        assertThatThrownBy(() -> assertThat(leaver.voter()).isFalse()).isInstanceOf(AssertionError.class);
     }
 
     private Reply drain(Server node) {

@@ -93,6 +93,15 @@ class WeatherTest {
         return Weather.measure(5, 26, Kind.QUICK_KILLS, climate).service().stalePercent();
     }
 
+    /** Most seeds take under 5 s. If a change only ends this one's bad luck, find another: see journal/judging-by-harm.md. */
+    @Test
+    void expectedToFailTheLevelsAreBackWithinHalfAMinuteOfAControllersLosingPackets() {
+        Report report = Weather.measure(7, 30, Kind.LOSSY_CONTROLLER, Climate.of(List.of("partitions=4", "seed=3")));
+
+        assertThatThrownBy(() -> assertThat(report.service().recoveryNanos()).isPresent())
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void aMistypedNameIsRefused() {
         assertThatThrownBy(() -> Kind.named("lossy")).hasMessageContaining("lossy-node");
