@@ -26,9 +26,14 @@ public final class PlainNames {
     /** A job's own stage may end like one of the engine's, so the job's tables and watermarks decide. */
     public static String stage(String name, JobView view, List<Status.TableSize> tables) {
         for (Status.TableSize table : tables) {
-            if (!(TableKind.of(table.name()) instanceof TableKind.Held held)) continue;
-            if (name.equals(held.stage() + "_wait")) return held.stage() + " (holding records)";
-            if (name.equals(held.stage() + "_release")) return held.stage() + " (releasing records)";
+            TableKind kind = TableKind.of(table.name());
+            if (kind instanceof TableKind.Held held) {
+                if (name.equals(held.stage() + "_wait")) return held.stage() + " (holding records)";
+                if (name.equals(held.stage() + "_release")) return held.stage() + " (releasing records)";
+            } else if (kind instanceof TableKind.Panes panes) {
+                if (name.equals(panes.window() + "_slide")) return panes.window() + " (moving the window)";
+                if (name.equals(panes.window() + "_show")) return panes.window() + " (writing its fields)";
+            }
         }
         for (JobView.Watermark watermark : view.watermarks()) {
             String source = watermark.source();

@@ -30,6 +30,8 @@ class PlainNamesTest {
         "count, count",
         "count_wait, count (holding records)",
         "count_release, count (releasing records)",
+        "hour_slide, hour (moving the window)",
+        "hour_show, hour (writing its fields)",
         "plays_time, plays (reporting times)",
         "plays_tick, plays (moving the watermark)",
         "press_release, press_release",
@@ -37,7 +39,8 @@ class PlainNamesTest {
     })
     void onlyTheEnginesStagesAreRenamed(String stored, String shown) {
         JobView view = JobView.UNKNOWN.with(List.of(new JobView.Watermark("plays", 0, 0)));
-        var tables = List.of(new Status.TableSize("videos", 0, 0), new Status.TableSize("videos:held:count", 0, 0));
+        var tables = List.of(
+                new Status.TableSize("videos:window:hour", 0, 0), new Status.TableSize("videos:held:count", 0, 0));
         assertThat(PlainNames.stage(stored, view, tables)).isEqualTo(shown);
     }
 }
