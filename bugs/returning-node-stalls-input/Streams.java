@@ -13,7 +13,8 @@ public final class Streams {
         try (Tidetable client = Tidetable.connect(arguments[0])) {
             Schema events = client.source("events");
             EventBatch batch = new EventBatch(events);
-            batch.setString(events.field("viewer"), "ann").setString(events.field("video"), "cats").endEvent();
+            batch.setString(events.field("viewer"), "ann").setString(events.field("video"), "cats");
+            batch.setChoice(events.field("type"), 2).endEvent();
             var room = new Semaphore(UNDER_WAY);
             for (int stream = 0; stream < Integer.parseInt(arguments[1]); stream++) {
                 room.acquire();
