@@ -1,6 +1,6 @@
 # Failure scenarios on earlier builds
 
-These runs stood in the manual before 0.7.0. The first two sections are of early builds of 0.7.0. [The manual](../docs/performance.md#failures) has the figures of the release.
+These runs stood in the manual before 0.7.0. The first two sections are of early builds of 0.7.0. [The manual](figures-before-0.9.md#failures) has the figures of the release.
 
 ## Weather
 

@@ -1,6 +1,6 @@
 # The final figures of 0.7.0
 
-These are the details behind [Performance](../docs/performance.md), apart from the main job's full runs. "The final build" is `c2bc68c2`; only fixes of bugs followed it.
+These are the details behind [the figures of that release](figures-before-0.9.md), apart from the main job's full runs. "The final build" is `c2bc68c2`; only fixes of bugs followed it.
 Steal is the processor time that the host withheld, from `/proc/stat`. A trial is a series of runs on cores set aside for it. The machine's other cores were busy, and used the same disk.
 
 ## The engine, Kafka and files

@@ -5,7 +5,7 @@
 The gateway made a dozen objects and one request for each row, and fetched the whole row for one field. Pipelined `HMGET`s gave 90,000 reads for a second of processor time, where Valkey gave 660,000.
 With half of 1x's reads on the Redis port, 86% of them were stale or failed.
 
-All runs here were on a virtual machine whose other cores were overloaded, and whose speed varied by half. Each figure is one run. [The manual](../docs/performance.md#redis-and-http) has the final figures.
+All runs here were on a virtual machine whose other cores were overloaded, and whose speed varied by half. Each figure is one run. [The manual](figures-before-0.9.md#redis-and-http) has the final figures.
 
 ## The roofline
 

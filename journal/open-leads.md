@@ -32,7 +32,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - A backup that met a pause, a resume and a node's death failed with "a job was being deployed".
 - A `job rollback` during a restart of all nodes had not returned after 45 s. After a minute of starved cores, batch time was 98 s behind.
 - [Earlier](admitted-bugs-and-leads.md): some streams lagged throughout one run on many machines, service levels were missed at the end of an hour's run, and seed 555 found an erased key in lineage.
-- In [timetable A](final-check-of-promises.md#timetables) on 0.7.0, one producer had no commit for 120 s. [Two ways to that](bugs/clients-producer-stays-with-busy-node.md) are closed, but neither is proven to be that run's cause. Epochs [stalled for 8 s](../docs/performance.md#failures) after one repair.
+- In [timetable A](final-check-of-promises.md#timetables) on 0.7.0, one producer had no commit for 120 s. [Two ways to that](bugs/clients-producer-stays-with-busy-node.md) are closed, but neither is proven to be that run's cause. Epochs [stalled for 8 s](figures-before-0.9.md#failures) after one repair.
 - Seconds after a cut had healed, `status` was healthy while `job deploy --name` was refused, since two nodes were still fenced.
 - `cluster start` took 41 to 47 s after an upgrade from 0.7.0. No control was run.
 - On overloaded cores, three Kafka sources believed a wrong date. It did not repeat alone, and the sender may have stalled.

@@ -86,7 +86,7 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | item | outcome |
 | --- | --- |
 | The final code, by timetables and the upgrade script | [Timetables A to D](timetables-on-one-machine.md) have passed on early versions of 0.8.0. CI runs `faults/upgrade`. |
-| A node of 8 GB | [One run](../docs/performance.md#failures) killed a node of 9.4 GB. |
+| A node of 8 GB | [One run](figures-before-0.9.md#failures) killed a node of 9.4 GB. |
 | 2 TB, 300 machines, physical machines, Kubernetes, the container image, a real S3 service or schema registry, other file systems, brokers before 3.1 | Not tried. |
 | The other combinations of features and faults | No record says which of them have been tried since. |
 
@@ -105,7 +105,7 @@ A model read these against the manual of 0.8.0, and ran nothing. An item that na
 | D7 | Stale reads without a fault | Open: A26. |
 | D8 | A cut-off node takes a second to refuse | Limit. |
 | D9 | One node or one piece of work stops all epochs | Fixed for work that does not fit: A17. Large batches are open: A20. A dead owner, a full node and a sink's full budget are limits. |
-| D10 | No figure for a node of 8 GB | [Measured once](../docs/performance.md#failures). One core for a partition's replay or a hot key is a limit. |
+| D10 | No figure for a node of 8 GB | [Measured once](figures-before-0.9.md#failures). One core for a partition's replay or a hot key is a limit. |
 | D11 | The full size was only calculated | Not tried. |
 | D12 | Input that is applied again | Fixed for large parts of files, and open for small ones: A1. Standard input, rewinds and records that Kafka lost are limits, since they have no identity. |
 | D20 | What `erase` does not reach | Limit. A [new feed](bugs/operator-new-feed-brings-erased-row-back.md) into a named table is fixed. A [new job's table](bugs/operator-new-job-keeps-erased-key.md) is open. |

@@ -93,6 +93,6 @@ Then the update's p99 was the limit. These ran on a Milan that ran nothing else,
 - **ZGC.** It costs about 0.6 cores. We put the 1,712 ms down to a pause of the parallel collector, but that run kept no log of it.
 - **Three shards** did about as well as six, on a core less.
 
-With those, 0.05x [held two full runs of three](../docs/performance.md#against-flink-and-valkey). The slow reads came late in each run, when Valkey rewrites its files, and its monitor blamed forks (up to 33 ms), fsyncs (93 ms) and commands (75 ms).
+With those, 0.05x [held two full runs of three](figures-before-0.9.md#against-flink-and-valkey). The slow reads came late in each run, when Valkey rewrites its files, and its monitor blamed forks (up to 33 ms), fsyncs (93 ms) and commands (75 ms).
 
 Not tried: a disk for each Valkey process, and separate servers for the job's rows and the moderators'. Either might raise the load, though at 0.1x the peer already uses 5.5 to 6.6 of its eight cores.

@@ -85,7 +85,7 @@ A trial tied one worker of each node to the node's own core, and the other to th
 | bot, 2x, crowded host | 997 | 791 | 0.32 | 0.19 |
 
 Two figures in a cell are two variants that turned out to be the same, so they show the noise. The first two rows had no mover when tied. Update p99 was higher when tied in three of the four runs, by up to two times. Each of those had a slow disk or stolen cores in its turns, so we cannot say whether tying is a cause.
-Then [the full runs](../docs/performance.md#twice-the-load) had single seconds with an update p99 of 100 to 200 ms, and one stall of 2 s. Those runs had no trace.
+Then [the full runs](figures-before-0.9.md#twice-the-load) had single seconds with an update p99 of 100 to 200 ms, and one stall of 2 s. Those runs had no trace.
 Our guess is that a pause of the JVM waits for the worker on the unclaimed cores, which can no longer move to its node's own core when that falls idle. The longest pause was 279 ms in the bot's run above, against 27 in quiet runs before tying.
 So tying is only [a patch](../experiments/eight-cores). Nothing has shown that taking it out ends those stalls.
 
