@@ -68,6 +68,8 @@ public final class CopyAudit {
 
     /** For the start of a term. A copy that has counted all along needs no look, which a recovery has no time for. */
     public boolean countsAsInSync(int partition) {
+        // It has no files to verify, and no repair would ever make this copy count.
+        if (state.head(partition) == 0) return true;
         if (counted(partition) && !lacking.containsKey(partition)) return true;
         if (replicator.holdsWhole(partition)) return replicator.isVerified();
         if (countedBefore[partition] > 0
