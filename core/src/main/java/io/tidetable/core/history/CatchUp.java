@@ -89,7 +89,7 @@ public final class CatchUp {
                 chunks < CHUNKS_PER_BEAT && !claimed.isEmpty() && fetching.cardinality() < MAX_PARTITIONS; ) {
             turn = claimed.nextSetBit(turn + 1) >= 0 ? claimed.nextSetBit(turn + 1) : claimed.nextSetBit(0);
             claimed.clear(turn);
-            List<ChunkStore.Held> held = context.ports().chunks().inventory(turn);
+            List<ChunkStore.Held> held = replicator.lasting(turn);
             chunks += held.size();
             if (History.isWhole(held, state.checkpoints(turn), state.head(turn))) whole.set(turn);
             else if (!settling) begin(turn);
@@ -125,8 +125,8 @@ public final class CatchUp {
         }
         Peer holder = holders.next();
         replicator.list(holder, partition, held -> {
-            List<History.Copy> copies = new ArrayList<>(replicator.own(partition));
-            copies.addAll(History.copies(held, holder));
+            List<History.Copy> copies = new ArrayList<>(History.copies(replicator.lasting(partition), context.self()));
+            copies.addAll(History.copies(History.lasting(held, state.checkpoints(partition)), holder));
             History.chain(copies, state.checkpoints(partition), 0, state.head(partition), context.self())
                     .ifPresentOrElse(
                             chain -> fetch(

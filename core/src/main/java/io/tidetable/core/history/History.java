@@ -98,6 +98,17 @@ public final class History {
         return reached[last] == head;
     }
 
+    /**
+     * R14: leaves out the checkpoints beyond the newest recorded one. A load may use those, but a copy must not rest on them: the
+     * next delta may start at the recorded one, and the lineage that continues them is then dropped.
+     */
+    static List<ChunkStore.Held> lasting(List<ChunkStore.Held> inventory, Checkpoints recorded) {
+        List<ChunkStore.Held> lasting = new ArrayList<>(inventory);
+        lasting.removeIf(
+                held -> held.id().kind() == ChunkId.Kind.CHECKPOINT && held.id().to() > recorded.newest());
+        return lasting;
+    }
+
     private static int compare(ChunkId one, ChunkId other) {
         int order = compareSteps(one, other);
         return order != 0 ? order : Integer.compare(one.part(), other.part());

@@ -258,13 +258,19 @@ public final class HistoryReplicator {
         return History.copies(store.inventory(partition), context.self());
     }
 
-    /** Whether this disk alone can rebuild the partition. */
+    /** The chunks on this disk that count towards a whole copy. */
+    List<ChunkStore.Held> lasting(int partition) {
+        return History.lasting(store.inventory(partition), state.checkpoints(partition));
+    }
+
+    /** Whether this disk alone can rebuild the partition, now and after its next checkpoint. */
     boolean holdsWhole(int partition) {
-        return History.isWhole(store.inventory(partition), state.checkpoints(partition), state.head(partition));
+        return History.isWhole(lasting(partition), state.checkpoints(partition), state.head(partition));
     }
 
     Optional<List<History.Copy>> ownChain(int partition) {
-        return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self());
+        List<History.Copy> copies = History.copies(lasting(partition), context.self());
+        return History.chain(copies, state.checkpoints(partition), 0, state.head(partition), context.self());
     }
 
     public long diskWaitNanos() {
