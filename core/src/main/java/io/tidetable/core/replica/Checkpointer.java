@@ -205,9 +205,11 @@ public final class Checkpointer {
         return pace.isBehind();
     }
 
+    /** A former standby whose replay differed is spoiled. Its rows are about to be freed, and are then loaded anew. */
     private boolean accepted(Replica replica) {
         int partition = replica.partition();
         return replica.diverged
+                && !replica.spoiled
                 && !replica.loading
                 && replica.head == state.head(partition)
                 && !jobs.containsKey(partition)
