@@ -70,15 +70,16 @@ final class Pool {
                 id -> new Request.Read(id, connections.cluster(), key.table(), key.bytes(), 0, false, waitMillis())
                         .with(options),
                 answer -> {
-                    if (answer.reply() instanceof Reply.Row row) record(key, own, row, answer.sentAt());
+                    if (answer.reply() instanceof Reply.Row row) record(key, own, row, answer);
                     else if (copy == ReadOptions.Copy.STANDBY) connections.fetchStandbys();
                     else connections.refresh();
                 });
     }
 
-    private void record(Ledger.Key key, boolean own, Reply.Row row, long sentAt) {
+    private void record(Ledger.Key key, boolean own, Reply.Row row, Connections.Answer answer) {
+        long sentAt = answer.sentAt();
         long[] fields = row.found() ? Ledger.row(row.row(), 0, row.row().length) : null;
-        clients.history.reads.add(new History.Read(key, row.epoch(), fields, row.stale(), sentAt));
+        clients.history.reads.add(new History.Read(key, row.epoch(), fields, row.stale(), sentAt, answer.arrivedAt()));
         clients.history.sawEpoch(row.epoch());
         if (own) clients.history.ownReads.add(new History.OwnRead(key, sentAt, row.epoch()));
         if (row.epoch() < announced && !row.stale()) clients.world.trace.count("pooled reads before a reveal", 1);

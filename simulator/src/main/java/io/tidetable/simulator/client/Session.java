@@ -146,7 +146,8 @@ final class Session {
                     lastCounts.put(key, fields == null ? 0 : fields[Ledger.COUNT]);
                     // A read that names its epoch asks for no freshness: that comes with the read that chose the epoch.
                     boolean stale = row.stale() || exact;
-                    clients.history.reads.add(new History.Read(key, row.epoch(), fields, stale, answer.sentAt()));
+                    clients.history.reads.add(
+                            new History.Read(key, row.epoch(), fields, stale, answer.sentAt(), answer.arrivedAt()));
                     clients.history.sawEpoch(row.epoch());
                     highestEpoch = Math.max(highestEpoch, row.epoch());
                     if (row.stale() && dice.chance(0.2)) connections.refresh();

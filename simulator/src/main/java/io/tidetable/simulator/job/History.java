@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** All that the clients sent and got. */
 public final class History {
     /** @param row null if the row was missing */
-    public record Read(Ledger.Key key, long epoch, long @Nullable [] row, boolean stale, long sentAt) {
+    public record Read(Ledger.Key key, long epoch, long @Nullable [] row, boolean stale, long sentAt, long arrivedAt) {
+        /** One that reached its node at once. */
+        public Read(Ledger.Key key, long epoch, long @Nullable [] row, boolean stale, long sentAt) {
+            this(key, epoch, row, stale, sentAt, sentAt);
+        }
+
         @Override
         public String toString() {
             return String.format(
