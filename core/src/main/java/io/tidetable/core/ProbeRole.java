@@ -62,9 +62,22 @@ final class ProbeRole implements Role {
 
     private void probeOnePartner() {
         if (partnersVersion != state.routingVersion()) findPartners();
-        if (partners.isEmpty()) return;
+        if (partners.isEmpty()) {
+            probeOneFitMember();
+            return;
+        }
         Peer partner = partners.get(Math.floorMod(beats, partners.size()));
         if (context.waits().answers(partner, context.now()) < ENOUGH_ANSWERS) probe(partner);
+    }
+
+    /** A node without partitions would look flawless if nothing timed it, and no fenced node could match that on a noisy network. */
+    private void probeOneFitMember() {
+        Set<String> fenced = state.nodes().fenced();
+        if (fenced.isEmpty() || fenced.contains(context.self().name())) return;
+        List<Member> fit = state.nodes().fitMembers();
+        if (fit.isEmpty()) return;
+        probe(fit.get(Math.floorMod(context.self().incarnation() + beats, fit.size()))
+                .peer());
     }
 
     private void findPartners() {
