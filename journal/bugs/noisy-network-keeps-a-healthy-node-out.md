@@ -1,6 +1,6 @@
 # On a noisy network, a healthy node stayed fenced
 
-Found by the simulator, before 0.9.0 was released: seed 2002409 on b8f86b2f7, and seeds 3004006 and 3006458 on 76b54bacd. 0.8.0 has the same code.
+Found by the simulator, before 0.9.0 was released: seed 2002409 on b8f86b2f7, and seeds 3004006 and 3006458 on 76b54bacd. 0.8.0 has no such probes.
 
 **Showed:** a node that had been fenced for a real fault did not return in the two minutes after the fault ended. `status` said that its network was slow, and an erasure waited for it. No answer was wrong. Each cluster had 14 or 15 nodes but only two partitions, and on every link a few answers in a hundred took over 20 ms. A cluster in which every node holds a partition is not affected.
 
