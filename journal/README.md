@@ -139,7 +139,7 @@ Each page records one decision or check: the problem, the options with their num
 - [All of Tidewater on a hundred small machines](fleet-of-0.7.md). All of 1x on two-core servers.
 - [Where the time goes on the biggest night](where-the-time-goes.md). Each phase of an epoch on a fleet, beside its limit.
 - [Sharing out work by measured speed](work-by-speed.md). Owners get partitions by their measured speed.
-- [Two releases on one fleet](two-releases-on-a-fleet.md). 0.8.0 and 0.9.0 in turn on 68 small servers.
+- [Two releases on one fleet](two-releases-on-a-fleet.md). No release keeps 1x fresh on 68 small servers, and three checked runs at 20 million events a second.
 
 ## Jobs
 

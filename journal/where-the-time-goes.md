@@ -154,6 +154,6 @@ In the 27 s after reads had turned fresh, 3% were stale. No floor was run. The s
 3. **Packets take 1.5 cores of each server,** also while it only waits. On two cores that is nearly all. Most of those packets are for reads and updates. Machines with a real network card have not been tried.
 4. **A failover at 20 million costs 2 to 10 s of stale reads.** All input is routed again, the first commit takes 0.3 to 1.3 s, and only about 10 million events a second are spare for the backlog. Routed input that survived a change of owners would shorten that, and make moves nearly free.
 
-The next things to do are to run 0.8.0 and 0.7.0 beside this build on 68 servers, and then 1 and 4. The check of the biggest night takes minutes, because every load machine makes every event again.
+0.8.0 and 0.7.0 were [later run beside 0.9.0](two-releases-on-a-fleet.md) on 68 servers. The next things to do are 1 and 4. The check of the biggest night takes minutes, because every load machine makes every event again.
 
 Seed 910655 of the simulator fails `P6Fresh` at `a6006ea54`. An abandoned batch arrives behind a gap, and the check counts it from its arrival, where [the promise](../docs/guarantees.md#p6-fresh) counts from the gap's end. [The check has been replaced](bugs/check-counts-a-batch-behind-a-gap.md).
