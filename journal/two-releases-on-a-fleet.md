@@ -59,7 +59,7 @@ To get more pairs quickly, we then kept a cluster of each release on the same ma
 | run | stale | median ms from tick to opening | mean ms between epochs |
 | --- | --- | --- | --- |
 | 0.9.0, cold, all requests after a warm-up of 60 s, with deputies on and off by turns | 100% | 578 | 3,400, with about 20 fences |
-| 0.8.0, all requests at once, while the other cluster repaired itself | not summed | | three epochs in 45 s, with over 20 fences |
+| 0.8.0, all requests at once, while the other cluster repaired itself | not summed | | three epochs in 55 s, with over 20 fences |
 | 0.9.0, half | 68% | 167 | 639 |
 | 0.8.0, half | 67% | 97 | 650 |
 | 0.9.0, half, with deputies on and off by turns | 71% | 153 | 678 |
