@@ -26,10 +26,27 @@ class HeldUpReadTest extends Script {
         assertThatCode(() -> judgeArrivingAfter(5400 * MILLI)).doesNotThrowAnyException();
     }
 
+    @Test
+    void theWaitLastsFiveSecondsFromTheLastQuestion() {
+        assertThatThrownBy(() -> judge(-200 * MILLI, 4800 * MILLI)).isInstanceOf(Violation.class);
+        assertThatCode(() -> judge(-200 * MILLI, 4801 * MILLI)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void itFailsHoweverLateItArrivesIfTheNodeWentOnAsking() {
+        assertThatThrownBy(() -> judge(6 * SECOND, 5400 * MILLI)).isInstanceOf(Violation.class);
+    }
+
     private void judgeArrivingAfter(long nanos) {
+        judge(-1200 * MILLI, nanos);
+    }
+
+    /** Both times count from when the event was given. */
+    private void judge(long askedNanos, long nanos) {
         var history = new History();
         var event = new Write.Event(history, ACCOUNT, GIVEN, new Write.Event.Place("s", 0), ACCOUNT, 2);
         event.countsAtOnce = true;
+        event.lastAskedAt = () -> GIVEN + askedNanos;
         event.epoch = 2;
         event.acknowledge(GIVEN + 6 * SECOND, GIVEN + 7 * SECOND);
         history.reads.add(new History.Read(ACCOUNT, 1, null, false, GIVEN + 2 * SECOND, GIVEN + nanos));

@@ -26,12 +26,8 @@ public final class P6Fresh implements Invariant {
     private static final long AWAITED_NANOS =
             TimeUnit.MILLISECONDS.toNanos(Limits.PRODUCER_SILENCE_MILLIS - 2 * Limits.PROGRESS_REPORT_HOLD_MILLIS);
 
-    /**
-     * A read that the network holds up may find that wait over. The wait lasts for the silence limit from the last question, and an
-     * event counts at once only for six fifths of a hold after that question.
-     */
-    private static final long WAIT_MAY_END_NANOS =
-            TimeUnit.MILLISECONDS.toNanos(Limits.PRODUCER_SILENCE_MILLIS - Limits.PROGRESS_REPORT_HOLD_MILLIS * 6 / 5);
+    /** A read that is held up on its way may find that wait over. */
+    private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.PRODUCER_SILENCE_MILLIS);
 
     private final long boundNanos;
     private final boolean calm;
@@ -94,7 +90,7 @@ public final class P6Fresh implements Invariant {
     private void judge(History.Read read, Write.Event given) {
         long age = read.sentAt() - given.sentAt;
         if (read.stale() || age <= boundNanos || age > AWAITED_NANOS) return;
-        if (read.arrivedAt() - given.sentAt > WAIT_MAY_END_NANOS) return;
+        if (read.arrivedAt() - given.lastAskedAt.getAsLong() > WAIT_NANOS) return;
         if (epochs.restartedBetween(given.sentAt - AWAITED_NANOS, read.sentAt())) return;
         require(
                 given.epoch <= read.epoch(),

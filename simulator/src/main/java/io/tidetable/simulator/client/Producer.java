@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one stream. It pipelines batches to one node, and after any failure resends with other boundaries, often elsewhere. */
@@ -124,8 +125,12 @@ final class Producer {
                 new Write.Event.Place(stream, events.size()),
                 clients.targetFor(amount),
                 amount));
-        events.getLast().countsAtOnce =
-                (contact != null && contact.counts()) || formerContacts.stream().anyMatch(ProgressContact::counts);
+        List<ProgressContact> counting = Stream.concat(Stream.ofNullable(contact), formerContacts.stream())
+                .filter(ProgressContact::counts)
+                .toList();
+        events.getLast().countsAtOnce = !counting.isEmpty();
+        events.getLast().lastAskedAt = () ->
+                counting.stream().mapToLong(ProgressContact::askedAt).max().orElseThrow();
         clients.owe(1);
     }
 

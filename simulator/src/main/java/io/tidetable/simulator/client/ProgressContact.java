@@ -48,6 +48,10 @@ final class ProgressContact implements Caller {
         return askedAt != Write.NEVER;
     }
 
+    long askedAt() {
+        return askedAt;
+    }
+
     boolean failed() {
         return refused || node == null || !node.alive();
     }

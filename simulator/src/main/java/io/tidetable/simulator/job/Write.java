@@ -5,6 +5,7 @@ import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /** An update or an event, and what its sender has learned of its fate. */
 public abstract sealed class Write {
@@ -92,6 +93,9 @@ public abstract sealed class Write {
 
         /** P6: whether its producer was known to the cluster when it was given the event. */
         public boolean countsAtOnce;
+
+        /** For one that counts at once: when the nodes that then knew its producer last asked it for a report, in the whole run. */
+        public LongSupplier lastAskedAt = () -> sentAt;
 
         public Event(History history, Ledger.Key account, long now, Place place, Ledger.Key target, long amount) {
             super(history, account, now);
