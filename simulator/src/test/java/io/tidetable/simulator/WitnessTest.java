@@ -133,11 +133,12 @@ class WitnessTest extends AccountScript {
         assertNoReadLacksTheUpdate();
     }
 
-    @Test
-    void aWitnessThatLosesItsReadLeaseFirst() {
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 150, 200, 250, 300, 350, 400, 450, 500, 550, 600})
+    void aWitnessThatLosesItsReadLeaseFirst(int millisEarlier) {
         world.network.cut(leader(), neighbour);
         world.network.cut(neighbour, leader());
-        world.timeline.runFor(150 * MILLI);
+        world.timeline.runFor(millisEarlier * MILLI);
         removeAlive(former, neighbour);
 
         saveAnUpdate();
