@@ -76,7 +76,9 @@ An [earlier run at 2x](figures-before-0.9.md#twice-the-load) had an update p99 o
 On `8fcdf6c0` this loaded its 3.2 million rows, and then ended with `waited 600 s in vain for n9 to hold its partitions`. No node had been killed, and the nodes' logs were not kept.
 `WideNode.arrange` waits twice after the load: until every checkpoint is newer than the load, and until the restarted cluster is whole. We do not know which wait failed, or whether the scenario or the product is at fault. The scenario did finish on [an early 0.8.0](figures-before-0.9.md#failures).
 
+A small run on `e09568d8` did finish, with `--viewers 480000 --videos 20000 --warmup 5 --seconds 10`. Its node held 1.3 GB of recent checkpoints. No read was stale, update p99 was 214, and 112,770 reads and all rows were right. So the failure depends on the size, or does not always occur.
+
 ## What to do next
 
-1. Find why that scenario does not get past its preparation.
+1. Find why that scenario did not get past its preparation at full size.
 2. Run each load three times alone, at 1.5x and 2x. A run takes six minutes with its check.
