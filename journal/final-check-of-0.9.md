@@ -56,3 +56,26 @@ In the control, which had the example job, all five nodes were still rehearsing 
 - Pauses of over 4 s with Kafka. The logs do not say which of the fences were early ones.
 - The upgrade through `cluster start`, systemd or Helm. Each node was started with `tidetable node`. No Java client of 0.8.0 ran, and no backup of 0.8.0 was restored.
 - The commits after `b8f86b2f7`.
+
+## The check after the last fixes
+
+Another model that wrote none of the code repeated the check at `8fcdf6c00`, on five cores. **No answer was wrong, and no write was lost or applied twice.** Twice, health did not return within the check's limit.
+A *comeback* is a pause until a node is fenced, after which two other nodes are killed and lose their disks. The history check ran at a fifth of its pace, with Java, HTTP and Redis clients.
+
+| run | size | what was done | result |
+| --- | --- | --- | --- |
+| history, `main` | 65,984 records | Two nodes were cut off. Three comebacks lost the disks 0.3, 0.6 and 6 s after the return. | All 57 rules held. All 16 falsifications of this record were caught. |
+| history, a named job | 103,268 records | Two comebacks (0.3 and 0.6 s), slow and lossy links, two cuts, an old disk, a pause and a killed job. Then all nodes were killed, and not all kept their disks. | 56 of 57 rules held. See the first find. |
+| history, 1,024 partitions | 9,095 records | A pause and two cuts. The load was to arrive during a rehearsal, but none began in 40 s. | All 56 rules held. |
+| ten keys on six nodes, in `main` and a named job | 126 checks | Two restarts of one node, one of all, a drain, imports, a retirement and two lost disks. | All held, and the cluster became healthy each time. |
+| a job that is not deterministic | 93 checks | All nodes were killed, one disk was emptied, and `accept-replay` was run. | All held. |
+| nine nodes, two partitions | one run, and a control of 21 checks | An owner was paused for 3 s. | See the second find. |
+
+Each find was seen once, and its cause is not known.
+
+1. **After the kill of all nodes under load, health took 196 s, against a limit of 125 s.** The first update was acknowledged after 118 s. Seventeen JVMs shared the five cores, and were probably starved. As many nodes and jobs with no load and almost no rows were back in 31 s.
+2. **While every node lost 0.5% of its packets, the paused owner was still fenced when the run ended, 58 s later.** After 45 s, a partition was still short of copies. Without the loss, the cluster was healthy in 7 s.
+
+A first run for `accept-replay` (122 checks) broke two of its own expectations, and no promise. It never came to need that command, and it expected a refusal when an `admin` deleted a history, which the manual allows. Its updates of an output and an index were refused. Six more such updates, in the run with ten keys, lacked an idempotency key and are not counted.
+
+Not checked: slow disks, power cuts, load during a rehearsal, Kafka, and the exact races that the simulator's seeds found.
