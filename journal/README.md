@@ -251,4 +251,5 @@ Each page records one decision or check: the problem, the options with their num
 - [The third checks of 0.9.0](third-checks-of-0.9.md). Deputies, the early fence and restarts, under faults.
 - [Four tests that had been eased since 0.8.0](eased-tests-of-0.9.md). What each demands now, and why.
 - [The third checks of 0.9.0: joins, histories, indexes and derived tables](third-checks-of-0.9-features.md). Joins, histories, indexes and derived tables.
+- [The release checks of 0.9.0](release-checks-of-0.9.md). Timetables, seeds, mutants and old bugs' scripts. New seeds found four bugs that CI's had missed.
 - [The final check of 0.9.0](final-check-of-0.9.md). Upgrades, pauses, rehearsals and the new features, against a model.

@@ -21,6 +21,10 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Seen once
 
+- `scenario dead-wide-node` at full size [timed out while it prepared its cluster](measuring-0.9.md#the-node-with-8-gb).
+- While every node lost 0.5% of its packets, [a paused owner was still fenced after 58 s](final-check-of-0.9.md). In the same check, a restart of all on starved cores took 196 s to become healthy.
+- With a job of 22 tables on five cores, every rehearsal broke off although no client had sent anything.
+- Once warm, 68 small servers had [more stale reads than under 0.8.0](two-releases-on-a-fleet.md).
 - `faults/upgrade` on `6fa99f037` ended when a node did not answer an export, on cores that were filled ten times over.
 - With a witness, one kill of 15 nodes had a burst of Redis reads of up to 555 ms, and steady pauses gave more bad Redis reads than on 0.8.0. A protocol thread that stalls for over 150 ms lets its vouch lapse, which may be the cause.
 - On cores that other work had filled three times over, `faults/upgrade --rolling` missed its limit for recovery. A restarted node was fenced as silent and then for pausing, which kept it out for 120 s, and the broker took over 30 s to start.
