@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidetable</groupId>
     <artifactId>tidetable-parent</artifactId>
-    <version>0.9.0-SNAPSHOT</version>
+    <version>0.10.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidetable-api</artifactId>
   <description>What a job is written against</description>

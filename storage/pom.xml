@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidetable</groupId>
     <artifactId>tidetable-parent</artifactId>
-    <version>0.9.0-SNAPSHOT</version>
+    <version>0.10.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidetable-storage</artifactId>
   <description>The update journal and the piece store on disk</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidetable</groupId>
     <artifactId>tidetable-parent</artifactId>
-    <version>0.9.0-SNAPSHOT</version>
+    <version>0.10.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidetable-peer</artifactId>

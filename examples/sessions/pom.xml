@@ -8,7 +8,7 @@
   <description>Timers and event time: sessions, views in the last five minutes, and mutes that lift</description>
 
   <properties>
-    <tidetable.version>0.9.0-SNAPSHOT</tidetable.version>
+    <tidetable.version>0.10.0-SNAPSHOT</tidetable.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

@@ -32,6 +32,7 @@ import java.util.TreeSet;
  * @param sourceNames by source. One that only releases up to 0.8.0 have deployed has no entry.
  * @param joinTables the tables in which a join of any job has kept its records
  * @param windowFields by table: the fields that a window of any job has written
+ * @param revisedRules whether the built-in folds follow the {@link io.tidetable.wire.upgrade.RevisedRules}
  */
 public record Declarations(
         List<String> order,
@@ -48,7 +49,8 @@ public record Declarations(
         @Since(Format.V8) Map<String, SourceNames> sourceNames,
         @Since(Format.V8) List<String> joinTables,
         @Since(Format.V8) Map<String, List<WindowField>> windowFields,
-        @Since(Format.V8) Derivations derivations) {
+        @Since(Format.V8) Derivations derivations,
+        @Since(Format.V9) boolean revisedRules) {
     public static final Declarations NONE = new Declarations(
             List.of(),
             0,
@@ -64,7 +66,8 @@ public record Declarations(
             Map.of(),
             List.of(),
             Map.of(),
-            Derivations.NONE);
+            Derivations.NONE,
+            false);
 
     /** A backup has these as JSON, and one of a release up to 0.8.0 lacks these members. */
     public Declarations {
@@ -81,6 +84,7 @@ public record Declarations(
         public Feeds feeds;
         public Derivations derivations;
         public boolean everyCallWrites;
+        public boolean revisedRules;
         public final Map<String, Integer> firstWidths;
         public final Map<String, List<String>> everDropped;
         public final Map<String, List<String>> undeclared;
@@ -97,6 +101,7 @@ public record Declarations(
             feeds = from.feeds;
             derivations = from.derivations;
             everyCallWrites = from.everyCallWrites;
+            revisedRules = from.revisedRules;
             sharedRoundsFrom = from.sharedRoundsFrom;
             firstWidths = new TreeMap<>(from.firstWidths);
             everDropped = new TreeMap<>(from.everDropped);
@@ -126,7 +131,8 @@ public record Declarations(
                     sourceNames,
                     List.copyOf(joinTables),
                     windowFields,
-                    derivations);
+                    derivations,
+                    revisedRules);
         }
     }
 }

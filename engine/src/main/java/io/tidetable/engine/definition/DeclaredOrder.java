@@ -3,6 +3,7 @@ package io.tidetable.engine.definition;
 import io.tidetable.engine.plan.step.OutputLog;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.WatchDates;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,6 +50,7 @@ public final class DeclaredOrder {
                         catalog.declaring(draft -> {
                             draft.order = order;
                             draft.everyCallWrites = true;
+                            draft.revisedRules = previous == null || RevisedRules.holdIn(previous);
                         }),
                         previous),
                 previous);

@@ -16,11 +16,12 @@ public enum Format {
     V6(6, "0.7.0"),
     V7(7, "0.8.0"),
     V8(8, "0.9.0"),
+    V9(9, "0.10.0"),
     /** Stands for the next release's format in tests and in the simulator. No real node writes it. It stays the last. */
     NEXT(127, "next");
 
     public static final Format OLDEST = V5;
-    public static final Format CURRENT = V8;
+    public static final Format CURRENT = V9;
 
     /** The oldest that this release's nodes write: the previous release's, unless the step from it stops the cluster. */
     public static final Format OLDEST_PEER = V8;

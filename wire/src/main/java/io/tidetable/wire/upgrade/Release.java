@@ -2,7 +2,7 @@ package io.tidetable.wire.upgrade;
 
 /** The numbers of Tidetable's releases, as users see them. CHANGELOG.md has a section for each. */
 public final class Release {
-    public static final String CURRENT = "0.9.0";
+    public static final String CURRENT = "0.10.0";
 
     /** The client port refuses the clients of earlier releases. */
     public static final String OLDEST_CLIENT = "0.8.0";
@@ -11,7 +11,7 @@ public final class Release {
      * The version of all that nodes say to one another. It spells the first release that had it, with two digits for each
      * part, so a node can name the release of a peer that is newer than itself.
      */
-    public static final int PEER_PROTOCOL = 9_00;
+    public static final int PEER_PROTOCOL = 10_00;
 
     /** That of the oldest release whose nodes this one serves with: the release of {@code Format.OLDEST_PEER}. */
     public static final int OLDEST_PEER_PROTOCOL = 9_00;

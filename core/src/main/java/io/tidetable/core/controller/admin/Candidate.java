@@ -7,6 +7,8 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.catalog.FieldAnswers;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,14 +27,17 @@ public record Candidate(NextVersion.Kind kind, JobSpec job, Optional<Supplier<Ca
 
     /** Loads the job and checks its input, on a thread of its own, since it may be the cure for a job that holds all workers. */
     public void describe(LeaderContext context, Consumer<String> refused, Consumer<NextVersion> described) {
+        Format active = context.state().format();
         Supplier<Runnable> work = () -> {
             try {
-                Optional<Catalog> before = previous.map(Supplier::get);
+                Optional<Catalog> before = previous.map(Supplier::get).map(old -> RevisedRules.under(active, old));
                 Optional<Catalog> answered = before.map(old -> FieldAnswers.noted(old, dropped));
                 Engine engine = context.ports().engine();
-                Catalog catalog = kind == NextVersion.Kind.ROLLBACK
-                        ? engine.describeAgain(job, answered.orElseThrow())
-                        : engine.describe(job, answered.orElse(null));
+                Catalog catalog = RevisedRules.under(
+                        active,
+                        kind == NextVersion.Kind.ROLLBACK
+                                ? engine.describeAgain(job, answered.orElseThrow())
+                                : engine.describe(job, answered.orElse(null)));
                 Optional<String> misfit = FieldAnswers.misfit(catalog, dropped);
                 if (misfit.isPresent()) throw new IllegalArgumentException(misfit.get());
                 var next = new NextVersion(kind, job, catalog, before, dropped);

@@ -10,6 +10,7 @@ import io.tidetable.wire.Duty;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.kind.StreamKind;
 import io.tidetable.wire.upgrade.EarlierExpiry;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -31,13 +32,17 @@ public final class CatalogUpgrades {
     /** The deploy that brings the running job up to this release's rules, if it needs one. No epoch opens before it. */
     public Optional<Decision> due() {
         JobVersion running = state.job();
-        if (checkedJob == running.number()) return Optional.empty();
+        boolean revises = RevisedRules.areDue(running.catalog(), state.format());
+        if (checkedJob == running.number() && !revises) return Optional.empty();
         Optional<Catalog> judged = UndatedWatches.judged(state);
         Optional<Catalog> upgraded =
                 TimerDates.upgraded(judged.orElse(running.catalog())).or(() -> judged.map(Catalog::nextVersion));
         if (EarlierExpiry.holdsIn(running.catalog()))
             upgraded = Optional.of(
                     EarlierExpiry.ended(upgraded.orElse(running.catalog().nextVersion())));
+        if (revises)
+            upgraded = Optional.of(RevisedRules.under(
+                    state.format(), upgraded.orElse(running.catalog().nextVersion())));
         if (upgraded.isEmpty()) checkedJob = running.number();
         return upgraded.map(catalog -> new Decision.Deploy(running.spec(), catalog));
     }
