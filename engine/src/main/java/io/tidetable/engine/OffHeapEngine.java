@@ -11,6 +11,7 @@ import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.StageWork;
 import io.tidetable.core.spi.storage.SpillFile;
 import io.tidetable.engine.definition.ChangeLetters;
+import io.tidetable.engine.definition.DeclaredFill;
 import io.tidetable.engine.definition.DeclaredOrder;
 import io.tidetable.engine.definition.Definition;
 import io.tidetable.engine.definition.Duties;
@@ -103,7 +104,8 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     }
 
     private static Catalog catalogOf(Definition definition, @Nullable Catalog previous) {
-        return DeclaredOrder.deploy(definition, previous).withDuties(Duties.of(definition));
+        return DeclaredFill.withReaches(definition, DeclaredOrder.deploy(definition, previous))
+                .withDuties(Duties.of(definition));
     }
 
     @Override

@@ -153,8 +153,19 @@ final class Transitions {
         }
         if (!state.jobs.isEmpty())
             state.previousJob = state.previousJob.afterSwitch(state.job().spec(), deploy.job(), deploy.switchesBack());
+        if (!state.jobs.isEmpty()) markUnfilled(catalog);
         if (state.jobs.size() > 1 && leftNoTrace(state.job())) state.jobs.removeLast();
         state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
+    }
+
+    /** P6: the new catalog is served at once, with epochs that have taken no step of its new walks. */
+    private void markUnfilled(Catalog next) {
+        List<Integer> unfilled = next.derivations()
+                .walksSince(state.job().catalog().derivations())
+                .flatMap(fill -> fill.reaches().stream())
+                .map(next::tableIndex)
+                .toList();
+        state.recent.replaceAll(epoch -> epoch.withUnfinished(unfilled));
     }
 
     /** No replay needs a version under which only empty epochs have committed, and loading it may be what crashes the nodes. */

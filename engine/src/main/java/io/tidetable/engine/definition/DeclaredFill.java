@@ -1,6 +1,8 @@
 package io.tidetable.engine.definition;
 
 import io.tidetable.engine.derived.FillFold;
+import io.tidetable.engine.plan.Downstream;
+import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.kind.TableKind;
@@ -10,7 +12,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The table and the stages that count how far a flow of changes has got with its table's existing rows. */
-final class DeclaredFill {
+public final class DeclaredFill {
     final TableKind.Fill kind;
 
     private final DeclaredChanges flow;
@@ -37,27 +39,38 @@ final class DeclaredFill {
                         .fill(kind.table(), kind.flow())
                         .map(Derivations.Fill::walks)
                         .orElse(true);
-        return new Derivations.Fill(kind.table(), kind.flow(), walks, writes());
+        return new Derivations.Fill(kind.table(), kind.flow(), walks, List.of());
     }
 
     Optional<Watch.Walk> walk(Planner planner, Catalog catalog) {
         return catalog.derivations()
                 .fill(kind.table(), kind.flow())
                 .filter(Derivations.Fill::walks)
-                .map(fill -> new Watch.Walk(
-                        planner.stageId(ownStage),
-                        planner.stageId(ownStage + 1),
-                        fill.reaches().stream().map(catalog::tableIndex).toList()));
+                .map(_ -> new Watch.Walk(planner.stageId(ownStage), planner.stageId(ownStage + 1)));
     }
 
-    private List<String> writes() {
-        return flow.stagesReached().stream()
-                .filter(stage -> stage.table().folds.contains(stage.name()))
-                .map(stage -> TableKind.of(stage.table().name) instanceof TableKind.Held held
-                        ? held.table()
-                        : stage.table().ownerName())
-                .distinct()
-                .sorted()
+    /** Completes a deploy's catalog with the tables that each walk may write, which only the job's plan shows. */
+    public static Catalog withReaches(Definition job, Catalog catalog) {
+        Derivations declared = catalog.derivations();
+        if (declared.fills().stream().noneMatch(Derivations.Fill::walks)) return catalog;
+        Plan plan = Planner.plan(job, catalog);
+        List<Derivations.Fill> fills = declared.fills().stream()
+                .map(fill ->
+                        new Derivations.Fill(fill.table(), fill.name(), fill.walks(), reaches(fill, plan, catalog)))
+                .toList();
+        return catalog.declaring(draft -> draft.derivations =
+                new Derivations(declared.histories(), declared.indexed(), fills, declared.rankedWithin()));
+    }
+
+    private static List<String> reaches(Derivations.Fill fill, Plan plan, Catalog catalog) {
+        int progress = catalog.tableIndex(new TableKind.Fill(fill.table(), fill.name()).name());
+        var reached = new Downstream(plan);
+        for (Watch watch : plan.watches())
+            if (watch.walk()
+                    .filter(walk -> plan.stages().get(walk.ownStage()).table() == progress)
+                    .isPresent()) reached.ofSteps(watch.allSteps());
+        return reached.tables().stream()
+                .map(table -> catalog.tables().get(table).name())
                 .toList();
     }
 }

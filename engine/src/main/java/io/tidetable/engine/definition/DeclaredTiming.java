@@ -5,7 +5,6 @@ import static io.tidetable.engine.definition.Definition.require;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.Plan;
-import io.tidetable.engine.plan.Reach;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
@@ -21,7 +20,6 @@ import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.WindowField;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -229,16 +227,12 @@ final class DeclaredTiming {
         for (DeclaredWindow window : windows) {
             window.place(catalog);
             Timing.Timer timer = planned.get(timers.indexOf(window.next));
-            var reach = new Reach(stages, watches);
-            BitSet reached = new BitSet();
-            reach.visit(timer.stage(), reached);
             sliding.add(new Timing.Window(
                     timer,
                     stages.get(timer.stage()).round(),
                     inEventTime.stream()
                             .filter(sequence -> timer.inEventTime() && sequence.table() == timer.table())
-                            .findFirst(),
-                    reach.tablesWrittenBy(reached)));
+                            .findFirst()));
         }
         sliding.sort(Comparator.comparingInt(window -> window.timer().stage()));
         return new Timing(

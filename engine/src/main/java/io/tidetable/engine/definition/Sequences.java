@@ -79,16 +79,13 @@ final class Sequences {
                     feeders,
                     upstreamClocks,
                     DeclaredJoin.lagMillis(
-                            declared.joins, catalog.tables().get(place.table).name()),
-                    List.of());
+                            declared.joins, catalog.tables().get(place.table).name()));
             planned.add(sequence);
             reached.add(reachedFrom(sequence));
             // What a feeder owes this sequence, it also owes those that this one feeds.
             for (int feeder : feeders) reached.get(feeder).or(reached.getLast());
         });
-        return planned.stream()
-                .map(sequence -> sequence.reaching(reach.tablesWrittenBy(reached.get(sequence.number()))))
-                .toList();
+        return planned;
     }
 
     private List<Timing.Timer> timersOf(Place place) {

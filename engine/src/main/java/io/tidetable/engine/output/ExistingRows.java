@@ -32,7 +32,6 @@ final class ExistingRows {
     }
 
     private final Watch watch;
-    private final Watch.Walk walk;
     private final ChangeFeeds.Worker worker;
     private final Plan.Stage own;
     private final Plan.Stage sum;
@@ -50,7 +49,6 @@ final class ExistingRows {
 
     ExistingRows(Watch watch, Watch.Walk walk, ChangeFeeds.Worker worker) {
         this.watch = watch;
-        this.walk = walk;
         this.worker = worker;
         Plan plan = worker.plan();
         own = plan.stages().get(walk.ownStage());
@@ -87,7 +85,7 @@ final class ExistingRows {
                 projection,
                 watch.sinceMillis(),
                 (key, bytes, row) -> taker.take(key, copiesOf(bytes, row)));
-        if (next != FillRows.RANKS) Objects.requireNonNull(task.shared).leftUnfinished(walk.writes());
+        if (next != FillRows.RANKS) Objects.requireNonNull(task.shared).leftChanges(watch);
         if (next == reached) return;
         fold.describe(step.clear(), FillRows.SUM_KEY, next - reached, FillRows.RANKS * worker.partitions());
         worker.shuffle().mark();

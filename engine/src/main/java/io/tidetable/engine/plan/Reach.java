@@ -4,6 +4,7 @@ import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Finds the stages to which records can lead within an epoch, without waiting for a timer or a watermark. */
 public final class Reach {
@@ -31,21 +32,6 @@ public final class Reach {
         return reached;
     }
 
-    /** The tables that those stages write, with the logs of the outputs in which the job publishes them. */
-    public List<Integer> tablesWrittenBy(BitSet ids) {
-        BitSet writers = new BitSet();
-        ids.stream()
-                .filter(id -> !(stages.get(id).fold() instanceof LookUpFold))
-                .forEach(writers::set);
-        for (Watch watch : watches)
-            if (writers.stream().anyMatch(id -> stages.get(id).table() == watch.table()))
-                visit(watch.publishes(), writers);
-        return writers.stream()
-                .mapToObj(id -> stages.get(id).table())
-                .distinct()
-                .toList();
-    }
-
     public void visit(int id, BitSet reached) {
         if (reached.get(id)) return;
         reached.set(id);
@@ -55,13 +41,18 @@ public final class Reach {
     }
 
     public void visit(List<Step> steps, BitSet reached) {
+        forEachSend(steps, stage -> visit(stage, reached));
+    }
+
+    /** Gives the id of each stage in which those steps end. */
+    static void forEachSend(List<Step> steps, IntConsumer stages) {
         for (Step step : steps) {
             switch (step) {
-                case Step.Send send -> visit(send.stage(), reached);
-                case Step.Filter filter -> visit(filter.then(), reached);
-                case Step.Mapping mapping -> visit(mapping.then(), reached);
-                case Step.FlatMapping mapping -> visit(mapping.then(), reached);
-                case Step.Wrapping wrapping -> visit(wrapping.then(), reached);
+                case Step.Send send -> stages.accept(send.stage());
+                case Step.Filter filter -> forEachSend(filter.then(), stages);
+                case Step.Mapping mapping -> forEachSend(mapping.then(), stages);
+                case Step.FlatMapping mapping -> forEachSend(mapping.then(), stages);
+                case Step.Wrapping wrapping -> forEachSend(wrapping.then(), stages);
                 case Step.Progress _ -> {}
             }
         }

@@ -105,7 +105,6 @@ public record Timing(
      * @param feeders the numbers of the earlier sequences whose records and timers can lead to a record for this one
      * @param upstreamClocks the clocks of the feeders, and of the sources whose events can lead to a record for this one
      * @param lagMillis by how much the times of the records that it passes on may lie behind its own time, as a join's do
-     * @param reachedTables the tables that its records and timers can write, also by way of later sequences
      */
     public record Sequence(
             int number,
@@ -115,12 +114,7 @@ public record Timing(
             List<Timer> timers,
             List<Integer> feeders,
             List<Integer> upstreamClocks,
-            long lagMillis,
-            List<Integer> reachedTables) {
-        public Sequence reaching(List<Integer> tables) {
-            return new Sequence(number, round, table, stages, timers, feeders, upstreamClocks, lagMillis, tables);
-        }
-
+            long lagMillis) {
         /** The numbers of all clocks that it waits for. */
         public IntStream clocks() {
             return IntStream.concat(
@@ -140,9 +134,8 @@ public record Timing(
      * A window's timer, which is due when a key's values may have changed. It is in no {@link Sequence}.
      *
      * @param sequence the one whose time is the window's. It has none in batch time.
-     * @param reachedTables the tables that its firings can write
      */
-    public record Window(Timer timer, int round, Optional<Sequence> sequence, List<Integer> reachedTables) {}
+    public record Window(Timer timer, int round, Optional<Sequence> sequence) {}
 
     /** The table where records waited for a stage in event time that an earlier job had, and this one lacks. */
     public record Dropped(int table, String name) {}

@@ -4,8 +4,10 @@ import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.core.spi.engine.WatermarkPosition;
+import io.tidetable.engine.plan.Downstream;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.wire.JobSpec;
 import java.time.Instant;
@@ -69,13 +71,16 @@ public final class EpochTimers {
     private final Set<String> stranded = new ConcurrentSkipListSet<>();
     private final int[] heldTables;
     private final Set<Integer> heldTablesWithRows = new ConcurrentSkipListSet<>();
-    private final Set<Integer> unfinishedTables = new ConcurrentSkipListSet<>();
+    /** Guarded by itself. */
+    private final Downstream unfinished;
+
     private final AtomicLong spareSteps;
     private final AtomicLong walkBytes = new AtomicLong(WALK_BYTES);
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
 
     public EpochTimers(Plan plan, int tasks) {
         this.plan = plan;
+        unfinished = new Downstream(plan);
         watermarks = new Watermarks(plan.version(), plan.timing());
         heldTables =
                 IntStream.range(0, plan.tables().size()).filter(plan::isHeld).toArray();
@@ -117,9 +122,24 @@ public final class EpochTimers {
         overdueMillis.accumulate(millis);
     }
 
-    /** A task has left due work that writes those tables to the next epoch. */
-    public void leftUnfinished(List<Integer> tables) {
-        unfinishedTables.addAll(tables);
+    /** P6: a task has left due firings of that timer, or the waiting records for which it stands, to a later epoch. */
+    public void leftDue(Timing.Timer timer) {
+        synchronized (unfinished) {
+            unfinished.ofTimer(timer);
+        }
+    }
+
+    /** P6: a task has left some of that flow's changes to a later epoch: expiries, or the rows from before the flow. */
+    public void leftChanges(Watch watch) {
+        synchronized (unfinished) {
+            unfinished.ofSteps(watch.allSteps());
+        }
+    }
+
+    private List<Integer> unfinishedTables() {
+        synchronized (unfinished) {
+            return unfinished.tables();
+        }
     }
 
     /** After the last round. */
@@ -157,8 +177,6 @@ public final class EpochTimers {
                 keepsDeadLetters,
                 List.copyOf(heldTablesWithRows),
                 new EpochRun.Delays(
-                        List.copyOf(unfinishedTables),
-                        watermarks.blocked(plan.timing().clocks()),
-                        contested));
+                        unfinishedTables(), watermarks.blocked(plan.timing().clocks()), contested));
     }
 }

@@ -6,23 +6,25 @@ import io.tidetable.engine.store.timer.ExpiryQueue;
 import io.tidetable.engine.store.timer.UnfiredTimers;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 
 /** Makes the records that remove a watched table's expired rows. As input they are in lineage, so no later owner reports an expiry again. */
 public final class Expiries {
     private final Buffer records = new Buffer();
 
-    /** A copy must lose a row when its table does, and a history must know when, so their tables do not wait for the sweeper. Call before the epoch writes a row. */
+    /** What is derived from a table must lose a row when the table does, so it does not wait for the sweeper. Call before the epoch writes a row. */
     public static void findPrompt(TaskState task, List<Watch> watches, IntFunction<UnfiredTimers> unfired) {
         for (Watch watch : watches) {
-            if (!watch.needsPromptExpiry() || task.promptExpiries.containsKey(watch.table())) continue;
-            ExpiryQueue queue = task.partition.expiryQueue(watch.table());
-            List<byte[]> keys = queue.take(task.timeMillis, unfired.apply(watch.table()));
-            task.unfinishedTables.set(
-                    watch.table(),
-                    queue.hasDue(task.timeMillis) || (!task.takesExpiries && (watch.isOfCopy() || !keys.isEmpty())));
+            if (!watch.needsPromptExpiry()) continue;
+            int table = watch.table();
+            ExpiryQueue queue = task.partition.expiryQueue(table);
             if (task.promptExpiries.isEmpty()) task.promptExpiries = new HashMap<>();
-            task.promptExpiries.put(watch.table(), keys);
+            List<byte[]> keys =
+                    task.promptExpiries.computeIfAbsent(table, _ -> queue.take(task.timeMillis, unfired.apply(table)));
+            boolean leavesSome = queue.hasDue(task.timeMillis) || (!task.takesExpiries && !keys.isEmpty());
+            if (leavesSome) Objects.requireNonNull(task.shared).leftChanges(watch);
+            task.unfinishedTables.set(table, leavesSome || (!task.takesExpiries && watch.isOfCopy()));
         }
     }
 

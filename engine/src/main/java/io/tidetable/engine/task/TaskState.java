@@ -52,7 +52,7 @@ public final class TaskState {
 
     /** False in a replay, whose input has the records that remove expired rows. */
     public boolean takesExpiries;
-    /** By table that is published or has a history, the keys of the rows whose expiry this epoch reports. */
+    /** By table whose changes are taken by more than an index, the keys of the rows whose expiry this epoch reports. */
     public Map<Integer, List<byte[]>> promptExpiries = Map.of();
     /** The published tables with expiries that this epoch leaves unreported, and the published copies that may be partly loaded. */
     public final BitSet unfinishedTables = new BitSet(0);

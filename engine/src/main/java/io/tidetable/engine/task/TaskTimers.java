@@ -84,9 +84,16 @@ public final class TaskTimers {
         queue.warmDue(time);
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
         while (queue.hasDue(time) && step()) queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
-        if (!queue.hasDue(time)) return true;
+        if (!leaveDue(timer, time)) return true;
         epoch.leftOver(time - Math.max(0, queue.earliest()));
         return false;
+    }
+
+    /** Leaves what is due by then to a later epoch, and returns whether there may be any. */
+    public boolean leaveDue(Timing.Timer timer, long time) {
+        boolean any = queue(timer).hasDue(time);
+        if (any) epoch.leftDue(timer);
+        return any;
     }
 
     /**

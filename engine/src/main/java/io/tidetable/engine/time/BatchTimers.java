@@ -36,8 +36,7 @@ final class BatchTimers {
 
     void fire(TaskState task, TaskTimers timers) {
         List<Firing> due = new ArrayList<>();
-        long jobsMillis = Math.min(task.timeMillis, timers.epoch.news.timersMillis());
-        for (Timing.Timer timer : all) timers.takeDue(timer, timer.builtIn() ? task.timeMillis : jobsMillis, due);
+        for (Timing.Timer timer : all) timers.takeDue(timer, timeOf(timer, task, timers), due);
         due.sort(Comparator.comparingLong(Firing::time));
         Map<RowName, List<Timing.Timer>> unfired = new HashMap<>();
         for (Firing taken : due) {
@@ -51,6 +50,20 @@ final class BatchTimers {
             }
         }
         made.fold(task, 0);
+        // A timer that its own folds move on step by step, and that is still in the past, has further firings to make
+        // up.
+        for (Timing.Timer timer : all)
+            if (!timer.builtIn() && timers.earliest(List.of(timer)) > timers.earliestBefore(List.of(timer)))
+                timers.leaveDue(timer, timeOf(timer, task, timers) - 1);
+    }
+
+    /** In place of {@link #fire}. */
+    void leaveDue(TaskState task, TaskTimers timers) {
+        for (Timing.Timer timer : all) timers.leaveDue(timer, timeOf(timer, task, timers));
+    }
+
+    private static long timeOf(Timing.Timer timer, TaskState task, TaskTimers timers) {
+        return timer.builtIn() ? task.timeMillis : Math.min(task.timeMillis, timers.epoch.news.timersMillis());
     }
 
     /**

@@ -98,15 +98,23 @@ final class Sequencer {
                 if (left != 0 && left <= now) timers.epoch.leftOver(now - Math.max(0, left));
             }
         }
-        if (!tookAll || !inBudget) {
-            timers.epoch.leftUnfinished(sequence.reachedTables());
-            for (Timing.Window window : plan.timing().windows())
-                if (window.timer().table() == sequence.table()) timers.epoch.leftUnfinished(window.reachedTables());
-        }
+        if (!inBudget) all.forEach(timers.epoch::leftDue);
+        else if (tookAll) dropSpentHints(task, timers, all, now);
         timers.epoch.watermarks.owes(sequence, timers.earliestBefore(all), timers.earliest(all));
         for (Timing.Waiting waiting : sequence.stages())
             timers.epoch.waitingBytes.add(
                     task.partition.rowBytes(waiting.release().table()));
+    }
+
+    /**
+     * A timer that was set and has fired within this epoch leaves a hint behind. That would count as owed, and keep the later
+     * sequences from catching up in this epoch.
+     */
+    private void dropSpentHints(TaskState task, TaskTimers timers, List<Timing.Timer> all, long now) {
+        List<Firing> stillSet = new ArrayList<>(0);
+        for (Timing.Timer timer : all) timers.takeDue(timer, now - 1, stillSet);
+        for (Firing taken : stillSet)
+            timers.putBack(taken, made.row(task, taken.timer().table(), taken.key()));
     }
 
     /** Reads the waiting records of each key, once, although several of its timers may be due. */

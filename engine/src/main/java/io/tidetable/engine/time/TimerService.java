@@ -57,7 +57,17 @@ public final class TimerService {
             for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
             WindowTimers.fire(timing, round, task, timers, made);
             timers.epoch.fired.add(made.takeFired());
-        }
+        } else if (round + 1 == plan.rounds()) leaveDue(task, timers);
+    }
+
+    /** P6: a pause makes no work less due. */
+    private void leaveDue(TaskState task, TaskTimers timers) {
+        batchTimers.leaveDue(task, timers);
+        for (Timing.Sequence sequence : timing.sequences())
+            for (Timing.Timer timer : sequence.allTimers())
+                timers.leaveDue(timer, timers.epoch.watermarks.reached(sequence));
+        for (Timing.Window window : timing.windows())
+            timers.leaveDue(window.timer(), WindowTimers.timeOf(window, task, timers));
     }
 
     private void announce(long[] before, long[] now, EpochTimers epoch) {

@@ -15,11 +15,15 @@ final class WindowTimers {
     static void fire(Timing timing, int round, TaskState task, TaskTimers timers, MadeRecords made) {
         for (Timing.Window window : timing.windows()) {
             if (window.round() != round) continue;
-            long now = window.sequence().map(timers.epoch.watermarks::reached).orElse(task.timeMillis);
+            long now = timeOf(window, task, timers);
             List<Firing> due = new ArrayList<>();
-            if (!timers.takeDue(window.timer(), now, due)) timers.epoch.leftUnfinished(window.reachedTables());
+            timers.takeDue(window.timer(), now, due);
             for (Firing firing : due) made.addFiring(window.timer(), firing.key(), now);
             made.fold(task, round);
         }
+    }
+
+    static long timeOf(Timing.Window window, TaskState task, TaskTimers timers) {
+        return window.sequence().map(timers.epoch.watermarks::reached).orElse(task.timeMillis);
     }
 }

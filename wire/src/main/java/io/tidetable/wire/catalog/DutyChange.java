@@ -2,6 +2,7 @@ package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
+import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.WindowField;
 import java.util.Collections;
 import java.util.List;
@@ -63,11 +64,12 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
 
     /** Also counts the windows and histories of both jobs, and each new flow of existing rows into a table that is not new. */
     public DutyChange withDerived(Catalog before, Catalog after) {
-        Stream<Duty> repeats = after.derivations().fills().stream()
-                .filter(fill -> fill.walks() && before.tableIndex(fill.table()) >= 0)
-                .filter(fill ->
-                        before.derivations().fill(fill.table(), fill.name()).isEmpty())
-                .filter(fill -> fill.reaches().stream().anyMatch(table -> before.tableIndex(table) >= 0))
+        Stream<Duty> repeats = after.derivations()
+                .walksSince(before.derivations())
+                .filter(fill -> before.tableIndex(fill.table()) >= 0)
+                .filter(fill -> fill.reaches().stream()
+                        .anyMatch(table ->
+                                TableKind.of(table) instanceof TableKind.Declared && before.tableIndex(table) >= 0))
                 .map(fill -> new Duty(Duty.Kind.EXISTING, fill.table() + "." + fill.name()));
         return new DutyChange(
                 Stream.of(running.stream(), windows(before), histories(before), repeats)

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the current job has the cluster derive from its tables.
@@ -23,7 +24,7 @@ public record Derivations(
 
     /**
      * @param walks false if there were no rows to start with, or if a restore has brought the derived tables along
-     * @param reaches the job's tables that the flow may write
+     * @param reaches the tables that are not whole until the walk has ended, the cluster's own among them
      */
     public record Fill(String table, String name, boolean walks, List<String> reaches) {
         public boolean isNamed(String otherTable, String otherName) {
@@ -43,6 +44,13 @@ public record Derivations(
 
     public Optional<Fill> fill(String table, String name) {
         return fills.stream().filter(fill -> fill.isNamed(table, name)).findFirst();
+    }
+
+    /** The fills that have to walk through a table's rows, and that the earlier job lacked. */
+    public Stream<Fill> walksSince(Derivations earlier) {
+        return fills.stream()
+                .filter(fill ->
+                        fill.walks && earlier.fill(fill.table, fill.name).isEmpty());
     }
 
     /** As it takes effect, after an epoch of that batch time. */

@@ -81,7 +81,12 @@ public record RowPast(
         for (PastChange change : all.changes)
             if (change.timeMillis() > timeMillis)
                 return result(change.existed() ? rowOf(valuesOf(change, fields), PastChange.Value::before) : null);
-        return result(row == null ? null : Rows.narrowed(row, shown));
+        if (row != null) return result(Rows.narrowed(row, shown));
+        // Reads miss a row from its deadline on, but after a burst of expiries the log may not have that change yet.
+        PastChange last = all.changes.isEmpty() ? null : all.changes.get(all.changes.size() - 1);
+        if (last == null || !last.exists() || last.timeMillis() <= kept.completeAfter(nowMillis, fields))
+            return result(null);
+        return result(rowOf(valuesOf(last, fields), PastChange.Value::after));
     }
 
     private ReadResult result(@Nullable Row then) {

@@ -7,12 +7,15 @@ import io.tidetable.client.internal.derived.DerivedReads;
 import io.tidetable.client.internal.derived.IndexLookup;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.NewestEpoch;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.kind.TableKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Checks a query and chooses its epoch. {@link TopQuery} answers one with an order, {@link IndexLookup} one that an index can, and {@link Lister} any other. */
 public final class QueryRunner {
@@ -32,8 +35,9 @@ public final class QueryRunner {
             Reply.ClusterMap before = calls.topology().map();
             try {
                 Listing page = byKnownSchema(calls, derived, query, keep, leastEpoch);
-                // The epoch was chosen for the table of that number, and the name may have gone to a new table since.
-                if (numberOf(query, before) == numberOf(query, calls.topology().map())) return page;
+                // The epoch was chosen for the tables of those numbers, and a name may have gone to a new table since.
+                if (numbersOf(query, before)
+                        .equals(numbersOf(query, calls.topology().map()))) return page;
             } catch (RefusedException e) {
                 if (!e.restsOnCatalog()) throw e;
                 // A deploy may have added the table, the field or the choice, and the account may have gained a right.
@@ -45,8 +49,14 @@ public final class QueryRunner {
         }
     }
 
-    private static int numberOf(Query query, Reply.ClusterMap map) {
-        return map.catalog().tableIndex(query.table());
+    /** Those of the table and its indexes. An index that was dropped and has come back is a new one, which may be half filled. */
+    private static List<Integer> numbersOf(Query query, Reply.ClusterMap map) {
+        Catalog catalog = map.catalog();
+        Stream<String> indexes = catalog.derivations().indexed().getOrDefault(query.table(), List.of()).stream()
+                .map(field -> new TableKind.Index(query.table(), field).name());
+        return Stream.concat(Stream.of(query.table()), indexes)
+                .map(catalog::tableIndex)
+                .toList();
     }
 
     private static Listing byKnownSchema(

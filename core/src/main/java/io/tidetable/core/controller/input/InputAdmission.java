@@ -92,6 +92,7 @@ public final class InputAdmission {
         boolean hasRoom = alignment.takesInput(reports.byMember().values());
         boolean needsEpoch = shuffleBudgets.heldWorkBack()
                 || state.arrears().any()
+                || !state.recent(1).getFirst().unfinishedTables().isEmpty()
                 || state.purges().awaitsRequestIds();
         Catalog catalog = state.job().catalog();
         boolean needsTime = catalog.hasOwnWork();

@@ -46,18 +46,17 @@ public record Watch(
     /**
      * @param ownStage counts a partition's progress, in the partition and in the {@code lastRound}
      * @param sumStage counts that of all partitions, a round later
-     * @param writes the tables that lack rows until the walk has ended
      */
-    public record Walk(int ownStage, int sumStage, List<Integer> writes) {}
+    public record Walk(int ownStage, int sumStage) {}
 
     /** Before the table's name, in that of the source of its changes' dead letters. */
     public static final String LETTERS_PREFIX = UnnamedChanges.PREFIX;
 
     public static final int OWN_FIELDS = 4;
 
-    /** Whether its taker must hear of an expiry in the epoch in which the row vanishes. */
+    /** Whether its taker must hear of an expiry in the epoch in which the row vanishes. The reader of an index checks each listed row. */
     public boolean needsPromptExpiry() {
-        return taker == Taker.HISTORY || !publishes.isEmpty();
+        return taker != Taker.INDEX;
     }
 
     public List<Step> allSteps() {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds the rows of one partition's published table in the epoch in which they expire, where the {@code Sweeper} would take a
+ * Finds the rows of one partition's watched table in the epoch in which they expire, where the {@code Sweeper} would take a
  * minute. Like a {@link TimerQueue} it holds only hints: for each row with a deadline, one with its key's hash and that time or an
  * earlier one. It is never stored, and only an owner has it.
  *
