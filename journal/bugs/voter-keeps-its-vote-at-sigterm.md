@@ -1,11 +1,15 @@
-# A voter keeps its vote through a handover at SIGTERM (open)
+# A voter kept its vote through a handover at SIGTERM
 
 Found by [a model's check under faults](../third-checks-of-0.9.md#the-find).
 
-**Shows:** a voter hands over and ends. If its disk and two more voters' disks are emptied before `status` is healthy, the cluster refuses to go on.
+**How it showed.** A voter handed over and ended. If its disk and two more voters' disks were emptied before `status` was healthy, the cluster refused to go on.
 
-**It is no regression.** In 0.8.0 such a node kept its vote too, and P1 said to wait for a healthy `status`. Only a draft of 0.9.0's manual said that nothing on the disk was still needed.
+**Cause.** Only an operator's drain took a node out of the candidates for a vote. Release 0.9.0 left that so, because moving the vote seemed to change the voters at every step of a rolling restart. But rolling restarts use SIGUSR1, and after SIGTERM the vote moved anyway, 3 s after the node had gone.
 
-**Why it stays.** The handover could wait until a spare node has the vote. That would change the voters at every step of a rolling restart, which no check under faults has covered, and five nodes have no spare. `drain` does move the vote.
+**Fix.** A node that hands over and may not return is no candidate while five others are. Its handover ends only when its vote has moved, in every job. A node in a planned restart keeps its vote.
 
-**Test:** `DrainedVoterTest`, which is expected to fail.
+**Limit.** With fewer than five other nodes, nobody can take the vote. The node then ends once its copies have moved, and counts as lost. Waiting would make every stop in a cluster of five fail.
+
+**Cost.** A vote moves after about 4 s, which is mostly within the 5 s for which a stopping node serves anyway.
+
+**Tests.** `DrainedVoterTest`, and `NodeNeedsTest.aVoterThatStopsForGoodWaitsOnlyIfAnotherNodeCanTakeItsVote`.

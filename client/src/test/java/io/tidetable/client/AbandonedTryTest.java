@@ -51,6 +51,17 @@ class AbandonedTryTest {
     }
 
     @Test
+    void aRefusalWaitsForATryThatANodeHasPassedOnAndLost() throws Exception {
+        var saved = cluster.connect().session().updateAsync(update);
+        var lost = cluster.next();
+        lost.reply(id -> new Reply.Unknown(id, "the owner did not answer"));
+        cluster.next().refuse(Refusal.FORBIDDEN);
+
+        assertThatThrownBy(() -> await(saved)).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(nodeNanos()).isGreaterThanOrEqualTo(limit(lost));
+    }
+
+    @Test
     void aTryThatCameTooLateIsSentAgainByTheNodesNewReading() throws Exception {
         var saved = cluster.connect().session().updateAsync(update);
         var first = cluster.next();

@@ -13,10 +13,15 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.StreamSupport;
 
 /** A node's HTTP and Redis ports. It starts before the cluster serves, and outlives the node's incarnations. */
 public final class Gateway implements AutoCloseable {
+    /** A little longer than the try of an update may take effect. */
+    public static final Duration LAST_ANSWERS = Duration.ofSeconds(6);
+
+    private static final Duration POLL = Duration.ofMillis(10);
 
     private final Budgets budgets;
     private final PostedBatches posted = new PostedBatches();
@@ -89,10 +94,13 @@ public final class Gateway implements AutoCloseable {
         return budgets;
     }
 
+    /** An update that is under way is answered, and its connection closed, only once its try can no longer take effect (P5). */
     @Override
     public void close() {
         listener.stopAccepting();
         clients.close();
+        long endNanos = System.nanoTime() + LAST_ANSWERS.toNanos();
+        while (budgets.inFlight().used() > 0 && System.nanoTime() - endNanos < 0) LockSupport.parkNanos(POLL.toNanos());
         listener.closeConnections();
         work.close();
     }

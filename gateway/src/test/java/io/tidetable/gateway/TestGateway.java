@@ -152,6 +152,11 @@ public final class TestGateway implements AutoCloseable {
                 .sum();
     }
 
+    /** As when its node stops. */
+    public void closePorts() {
+        gateway.close();
+    }
+
     @Override
     public void close() throws IOException {
         http.shutdownNow();

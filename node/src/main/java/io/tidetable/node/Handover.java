@@ -1,61 +1,72 @@
 package io.tidetable.node;
 
+import io.tidetable.client.internal.jobs.NodeNeeds;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import java.time.Duration;
-import java.util.function.BiConsumer;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves a node's partitions to others before it stops, so that nobody has to recover them. */
+/** Moves a node's partitions to others before it stops, so that nobody has to recover them. No obstacle ends it before its limit. */
 final class Handover {
+    /** The process that stops. Its incarnation may change meanwhile. */
+    interface Leaver {
+        /** The request may get no answer. */
+        void handle(Request request, Caller caller);
+
+        /** Whether its disk has never belonged to a cluster. */
+        boolean isBlank();
+
+        /** Whether a named job has yet to do without this machine. */
+        boolean waitsForJobs();
+
+        /** Whether it has met a reason why it cannot go on. */
+        boolean hasFailed();
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final Duration POLL = Duration.ofMillis(100);
-    /** How long there may be no controller. One that drains hands over the lead too. */
-    private static final Duration CONTROLLER_CHANGE = Duration.ofSeconds(3);
+
+    /** A request is lost without a word when the controller or the incarnation changes. */
+    private static final Duration ANSWER_WAIT = Duration.ofSeconds(2);
 
     private static final String TIME_IS_UP =
             "the handover-limit has passed. Raise it to give the partitions more time to move";
 
     private final String id;
-    private final BiConsumer<Request, Caller> node;
+    private final Leaver node;
     private final long deadlineNanos;
+    private String obstacle = TIME_IS_UP;
 
-    Handover(String id, BiConsumer<Request, Caller> node, Duration limit) {
+    Handover(String id, Leaver node, Duration limit) {
         this.id = id;
         this.node = node;
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
     /**
-     * Returns when no partition needs the node and it does not lead, when the cluster cannot take its partitions, or at the deadline.
+     * Returns true as soon as no job needs the node, or false at the deadline.
      *
      * @param returning whether the node comes back with its disk. Otherwise a partition needs it until others have whole copies.
      */
-    void run(boolean returning) throws InterruptedException {
+    boolean run(boolean returning) throws InterruptedException {
         LOG.info(
                 returning
                         ? "handing partitions over for a restart, and keeping the copies"
                         : "handing partitions over");
-        Reply reply = ask(new AdminRequest.HandOver(0, id, returning));
-        boolean moving = reply instanceof Reply.Done;
-        long patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();
-        while (moving) {
-            reply = ask(new Request.GetStatus(0));
-            if (reply instanceof Reply.StatusReport(long _, Status status)) {
-                if (!needs(status)) {
-                    LOG.info("handed all partitions over");
-                    return;
-                }
-                if (!status.controller().isEmpty()) patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0 && !node.hasFailed()) {
+            if (node.isBlank() || advance(returning)) {
+                LOG.info("handed all partitions over");
+                return true;
             }
             Thread.sleep(POLL);
-            moving = System.nanoTime() - patienceEndsNanos < 0 && System.nanoTime() - deadlineNanos < 0;
         }
-        LOG.warn("stopping without a full handover, so the followers will recover the rest: {}", obstacle(reply));
+        LOG.warn("stopping without a full handover, so the followers will recover the rest: {}", obstacle);
+        return false;
     }
 
     static String obstacle(Reply last) {
@@ -68,15 +79,23 @@ final class Handover {
         };
     }
 
-    private boolean needs(Status status) {
-        return status.controller().equals(id)
-                || status.nodes().stream().anyMatch(member -> member.id().equals(id) && member.holdsCopies());
+    /** Asks for the handover unless it is under way, and returns whether it is complete. */
+    private boolean advance(boolean returning) {
+        if (!(ask(new Request.GetStatus(0)).orElse(null) instanceof Reply.StatusReport(long _, Status status))
+                || status.controller().isEmpty()) return false;
+        if (!NodeNeeds.isLeaving(status, id)) {
+            var _ = ask(new AdminRequest.HandOver(0, id, returning));
+            return false;
+        }
+        if (NodeNeeds.holdsUpStop(status, id, returning)) return false;
+        obstacle = "the handover-limit has passed, and a named job may still need this node";
+        return !node.waitsForJobs();
     }
 
-    private Reply ask(Request request) {
-        Reply late = new Reply.Unknown(0, TIME_IS_UP);
-        long leftNanos = deadlineNanos - System.nanoTime();
-        if (leftNanos <= 0) return late;
-        return OwnCalls.ask(id, node, request, Duration.ofNanos(leftNanos)).orElse(late);
+    private Optional<Reply> ask(Request request) {
+        long waitNanos = Math.clamp(deadlineNanos - System.nanoTime(), 0, ANSWER_WAIT.toNanos());
+        Optional<Reply> reply = OwnCalls.ask(id, node::handle, request, Duration.ofNanos(waitNanos));
+        reply.ifPresent(last -> obstacle = obstacle(last));
+        return reply;
     }
 }

@@ -38,6 +38,7 @@ import io.tidetable.storage.Storage;
 import io.tidetable.storage.io.Disk;
 import io.tidetable.storage.io.FileDisk;
 import io.tidetable.storage.spill.SpillFolder;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -125,6 +126,7 @@ final class Incarnation implements AutoCloseable {
                 engine,
                 around.sources,
                 around.role.names(),
+                around.role.otherJobs(),
                 around.stopwatch,
                 around.policy.meters().readTimes());
         host.execute(() -> {
@@ -191,6 +193,11 @@ final class Incarnation implements AutoCloseable {
         return node.isDone() && node.join().drivesErasures();
     }
 
+    /** Whether the disk has never belonged to a cluster, and so holds no copies. */
+    boolean isBlank() {
+        return storage.clusterIdFile().cluster() == 0;
+    }
+
     boolean ready() {
         return !host.ending().isDone() && node.isDone() && node.join().ready();
     }
@@ -212,6 +219,12 @@ final class Incarnation implements AutoCloseable {
         if (host.ending().isDone()) return;
         try {
             if (request instanceof Request.ForProcess own) Thread.startVirtualThread(() -> caller.reply(answer(own)));
+            // Without a controller nobody knows which nodes are needed, and a retirement may be the only way on.
+            else if (request instanceof AdminRequest.Retire retire
+                    && node.join().cutOffFor().isZero())
+                Thread.startVirtualThread(() -> around.role
+                        .objection(retire)
+                        .ifPresentOrElse(caller::reply, () -> node.join().handle(retire, caller)));
             else node.join().handle(request, caller);
         } catch (RuntimeException | Error e) {
             host.fail(e);

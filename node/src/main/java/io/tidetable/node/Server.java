@@ -9,6 +9,7 @@ import io.tidetable.client.HomeNode;
 import io.tidetable.consensus.ControlConfig;
 import io.tidetable.consensus.RatisControlLog;
 import io.tidetable.core.Node;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.gateway.Gateway;
@@ -45,6 +46,7 @@ import io.tidetable.node.security.NodeAccount;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
 import io.tidetable.node.threads.FreeTime;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -79,7 +81,7 @@ public final class Server {
     private final DamageLog damage = DamageMeters.watch(registry);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile Optional<Supervisor> supervisor = Optional.empty();
-    private volatile Optional<ProcessRole> playing = Optional.empty();
+    private final CompletableFuture<ProcessRole> playing = new CompletableFuture<>();
     private volatile boolean stopping;
 
     public Server(ServerConfig config, Parentage parentage) {
@@ -165,7 +167,7 @@ public final class Server {
                     sinks,
                     () -> fullPorts(role),
                     certificates::problems);
-            playing = Optional.of(role);
+            playing.complete(role);
             var around = new Incarnation.Surroundings(
                     config,
                     trust,
@@ -190,23 +192,56 @@ public final class Server {
 
     /** Hands this node's partitions and copies over, for at most that long, and then makes {@link #run} return. */
     public void stop(Duration handover) throws InterruptedException {
-        stop(handover, false);
+        var _ = stop(handover, false);
     }
 
-    /** @param returning whether an operator has declared that the node comes back with its disk, which then keeps its copies */
-    public void stop(Duration handover, boolean returning) throws InterruptedException {
+    /**
+     * @param returning whether an operator has declared that the node comes back with its disk, which then keeps its copies
+     * @return whether the handover was complete, in all jobs
+     */
+    public boolean stop(Duration handover, boolean returning) throws InterruptedException {
         stopping = true;
         long noticeEndsNanos = System.nanoTime() + Math.min(handover.toNanos(), STOP_NOTICE.toNanos());
-        CompletableFuture<?> children = playing.map(role -> role.beginStop(returning))
-                .orElse(CompletableFuture.completedFuture(null))
-                .completeOnTimeout(null, handover.toNanos(), TimeUnit.NANOSECONDS);
-        Optional<Incarnation> serving = current().filter(Incarnation::ready);
-        if (serving.isPresent() && handover.isPositive())
-            new Handover(config.id(), serving.get()::handle, handover).run(returning);
-        children.join();
-        if (serving.isPresent() && parentage instanceof Parentage.Node)
+        CompletableFuture<?> children = playing.thenCompose(role -> role.beginStop(returning));
+        boolean served = current().filter(Incarnation::ready).isPresent();
+        boolean handedOver =
+                handover.isPositive() && new Handover(config.id(), new Stopping(children), handover).run(returning);
+        if (served && parentage instanceof Parentage.Node)
             TimeUnit.NANOSECONDS.sleep(noticeEndsNanos - System.nanoTime());
         stopped.complete(null);
+        return handedOver;
+    }
+
+    private final class Stopping implements Handover.Leaver {
+        private final CompletableFuture<?> children;
+
+        Stopping(CompletableFuture<?> children) {
+            this.children = children;
+        }
+
+        @Override
+        public void handle(Request request, Caller caller) {
+            current()
+                    .ifPresentOrElse(
+                            running -> running.handle(request, caller),
+                            () -> caller.reply(new Reply.Refused(
+                                    request.id(), Refusal.UNAVAILABLE, "this node has not joined the cluster")));
+        }
+
+        @Override
+        public boolean isBlank() {
+            return current().filter(Incarnation::isBlank).isPresent();
+        }
+
+        @Override
+        public boolean waitsForJobs() {
+            return !children.isDone() || children.isCompletedExceptionally();
+        }
+
+        @Override
+        public boolean hasFailed() {
+            return stopped.isDone();
+        }
     }
 
     /** As the probe {@code /readyz}. */

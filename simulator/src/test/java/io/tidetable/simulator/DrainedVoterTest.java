@@ -1,9 +1,7 @@
 package io.tidetable.simulator;
 
-import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
@@ -60,25 +58,39 @@ class DrainedVoterTest extends Script {
     }
 
     @Test
-    void aVoterThatHasHandedOverHoldsNoCopiesButIsNotDrained() {
+    void aVoterThatHasHandedOverAndHasNoSuccessorHoldsNoCopiesButIsNotDrained() {
+        drain(spare);
         assertThat(shown().holdsCopies()).isTrue();
         answer(voter, new AdminRequest.HandOver(0, voter.name));
         within(60, () -> !state.placed(voter.name) && state.layout().settled());
-        world.timeline.runFor(100 * MILLI);
+        world.timeline.runFor(10 * SECOND);
 
         assertThat(shown().holdsCopies()).isFalse();
         assertThat(shown().state()).isEqualTo("draining");
+        assertThat(world.control.voters()).contains(voter).doesNotContain(spare);
     }
 
-    /** A node that got SIGTERM ends as soon as it holds no copies. */
     @Test
-    void expectedToFailAVoterThatHasHandedOverHasGivenItsVoteToTheSpareNode() {
+    void aVoterThatHandsOverGivesItsVoteToTheSpareNode() {
         answer(voter, new AdminRequest.HandOver(0, voter.name));
-        for (int poll = 0; poll < 600 && shown().holdsCopies(); poll++) world.timeline.runFor(100 * MILLI);
-        Status.NodeStatus leaver = shown();
-        assertThat(leaver.holdsCopies()).isFalse();
+        within(60, () -> !world.control.voters().contains(voter));
 
-        assertThatThrownBy(() -> assertThat(leaver.voter()).isFalse()).isInstanceOf(AssertionError.class);
+        assertThat(world.control.voters()).contains(spare);
+    }
+
+    @Test
+    void aVoterThatRestartsKeepsItsVote() {
+        answer(voter, new AdminRequest.HandOver(0, voter.name, true));
+        world.timeline.runFor(10 * SECOND);
+
+        assertThat(shown().voter()).isTrue();
+    }
+
+    @Test
+    void aRepeatedHandoverTakesOnePlaceInTheQueue() {
+        for (int i = 0; i < 20; i++) ask(voter, new AdminRequest.HandOver(0, voter.name));
+
+        assertThat(answer(voter, new AdminRequest.AcceptClock(0))).isInstanceOf(Reply.Done.class);
     }
 
     private Reply drain(Server node) {

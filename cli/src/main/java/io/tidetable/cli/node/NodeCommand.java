@@ -1,5 +1,6 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.gateway.Gateway;
 import io.tidetable.node.Server;
 import io.tidetable.node.jobs.RestartSignal;
 import io.tidetable.node.memory.OutOfMemoryExit;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,14 +29,15 @@ import picocli.CommandLine.Spec;
         abbreviateSynopsis = true,
         description = {
             "Runs one node in the foreground. A new cluster's nodes wait for 'tidetable found'.",
-            "SIGTERM stops it once other nodes have its partitions and copies. SIGUSR1 stops it for a restart: its disk keeps the copies.",
+            "SIGTERM stops it once other nodes have its partitions and copies. SIGUSR1 stops it for a restart: its disk keeps the copies."
+                    + " It exits with 1 if handover-limit passes first.",
             "Each flag is also a key of the settings file (memory-limit = 8GiB) and a variable (TIDETABLE_NODE_MEMORY_LIMIT)."
                     + " Flags override variables, which override the file."
         })
 public final class NodeCommand implements Callable<Integer> {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
-    private static final long CLOSE_SECONDS = 5;
+    private static final Duration CLOSE = Gateway.LAST_ANSWERS.plusSeconds(5);
 
     @Option(names = "--config", paramLabel = "FILE", description = "A settings file.")
     Optional<Path> file = Optional.empty();
@@ -70,12 +73,15 @@ public final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** A stop that was asked for is a success, though Java would exit with the signal's number. */
+    /** A stop with a full handover is a success, though Java would exit with the signal's number. */
     private static void stop(Server server, Duration handover, boolean returning, CountDownLatch closed) {
         if (closed.getCount() == 0) return;
+        // The stop itself may hang, as when nobody reads the log.
+        CompletableFuture.delayedExecutor(handover.plus(CLOSE).toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+                .execute(() -> Runtime.getRuntime().halt(1));
         try {
-            server.stop(handover, returning);
-            Runtime.getRuntime().halt(closed.await(CLOSE_SECONDS, TimeUnit.SECONDS) ? 0 : 1);
+            boolean handedOver = server.stop(handover, returning);
+            Runtime.getRuntime().halt(closed.await(CLOSE.toNanos(), TimeUnit.NANOSECONDS) && handedOver ? 0 : 1);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -71,7 +71,12 @@ public final class Membership {
         if (lease.held() || !disk.tried()) return;
         NodeConfig config = context.config();
         var join = new ToController.Join(
-                new Member(config.self(), config.weight(), config.domain(), false, config.build()),
+                new Member(
+                        config.self(),
+                        config.weight(),
+                        config.domain(),
+                        context.ports().otherJobs().drainsThisNode(),
+                        config.build()),
                 context.ports().mark().cluster(),
                 disk.full() || context.ports().damage().failedSinceAdmission(),
                 retiring());

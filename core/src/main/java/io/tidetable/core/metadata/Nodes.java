@@ -69,12 +69,18 @@ public final class Nodes {
                 .count();
     }
 
-    /** The members that may be the control log's voters. One that an operator drains is among them only to make up the five voters. */
+    /**
+     * The members that may be the control log's voters. One that an operator drains is among them only to make up the five voters.
+     * So is one that stops and may not return.
+     */
     public List<VoterCandidates.Candidate> voterCandidates() {
-        long staying = members.values().stream()
-                .filter(member -> !decommissioned(member))
-                .count();
-        return members.values().stream()
+        List<Member> lasting = members.values().stream()
+                .filter(member -> !member.draining() || restarts(member.peer()))
+                .toList();
+        Collection<Member> eligible = lasting.size() >= ControlLog.VOTERS ? lasting : members.values();
+        long staying =
+                eligible.stream().filter(member -> !decommissioned(member)).count();
+        return eligible.stream()
                 .sorted(Comparator.comparing(this::decommissioned))
                 .limit(Math.max(ControlLog.VOTERS, staying))
                 .map(member -> new VoterCandidates.Candidate(

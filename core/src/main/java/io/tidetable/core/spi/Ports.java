@@ -2,6 +2,7 @@ package io.tidetable.core.spi;
 
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.cluster.OtherJobs;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.input.Sources;
@@ -29,5 +30,6 @@ public record Ports(
         Engine engine,
         Sources sources,
         NameRegistry names,
+        OtherJobs otherJobs,
         Stopwatch stopwatch,
         ReadTimes readTimes) {}

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * What a node tells each child once a {@link #PERIOD}.
  *
- * @param drained whether an operator has drained this node
+ * @param drained whether an operator has drained or retired this node
  * @param retired the nodes that are gone for good
  * @param posted the child's events that wait at the node's HTTP port
  * @param founders how many nodes a new job can start on

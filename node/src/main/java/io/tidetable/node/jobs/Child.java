@@ -37,7 +37,7 @@ final class Child {
     private final Function<Duration, Assignment> assignment;
     private final Supplier<Bulletin> bulletin;
     private final Crashes crashes = new Crashes();
-    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final CountDownLatch unwanted = new CountDownLatch(1);
     private volatile Optional<ProcessHandle> running = Optional.empty();
     private volatile Optional<String> trouble = Optional.empty();
@@ -61,8 +61,8 @@ final class Child {
         return trouble;
     }
 
-    /** Sends the process a signal that ends it. No other is started. */
-    synchronized CompletableFuture<Void> end(Consumer<ProcessHandle> signal) {
+    /** Sends the process a signal that ends it. No other is started. The result says whether the process has handed over. */
+    synchronized CompletableFuture<Boolean> end(Consumer<ProcessHandle> signal) {
         unwanted.countDown();
         running.ifPresent(signal);
         return ended;
@@ -75,7 +75,7 @@ final class Child {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         } finally {
-            ended.complete(null);
+            ended.complete(false);
         }
     }
 
@@ -90,7 +90,10 @@ final class Child {
             lastWords = e.toString();
         }
         running = Optional.empty();
-        if (unwanted.getCount() == 0) return;
+        if (unwanted.getCount() == 0) {
+            ended.complete(exitCode == 0);
+            return;
+        }
         crashes.ended(exitCode, Duration.ofNanos(System.nanoTime() - startNanos));
         String ending =
                 "the process of job '%s' ended with exit code %d, and is started again".formatted(name, exitCode);

@@ -2,6 +2,7 @@ package io.tidetable.node.jobs;
 
 import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.cluster.OtherJobs;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
@@ -73,6 +74,16 @@ public final class ChildRole implements ProcessRole {
     @Override
     public NameRegistry names() {
         return claims;
+    }
+
+    @Override
+    public OtherJobs otherJobs() {
+        return new OtherJobs() {
+            @Override
+            public boolean drainsThisNode() {
+                return lifeline.bulletin().drained();
+            }
+        };
     }
 
     @Override

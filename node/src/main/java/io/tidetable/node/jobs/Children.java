@@ -57,6 +57,15 @@ final class Children implements AutoCloseable {
         return Optional.ofNullable(byNumber.get(job)).flatMap(Child::process);
     }
 
+    /** Whether the cluster has no named job, and this node knows that. */
+    boolean areNone() {
+        return node.outline()
+                .get()
+                .or(() -> known)
+                .filter(outline -> outline.namedJobs().directory().jobs().isEmpty())
+                .isPresent();
+    }
+
     /** The numbers of the jobs that have a process or data here. */
     List<Long> present() {
         return present;
@@ -74,11 +83,13 @@ final class Children implements AutoCloseable {
                 .toList();
     }
 
-    /** See {@link Child#end}. */
-    synchronized CompletableFuture<Void> endAll(Consumer<ProcessHandle> signal) {
+    /** See {@link Child#end}. The result says whether every process has handed over. */
+    synchronized CompletableFuture<Boolean> endAll(Consumer<ProcessHandle> signal) {
         stopping = true;
-        return CompletableFuture.allOf(
-                byNumber.values().stream().map(child -> child.end(signal)).toArray(CompletableFuture<?>[]::new));
+        // A node that has only just joined may have a job's copies, and no process for them yet.
+        CompletableFuture<Boolean> all = CompletableFuture.completedFuture(areNone() || !byNumber.isEmpty());
+        for (Child child : byNumber.values()) all = all.thenCombine(child.end(signal), Boolean::logicalAnd);
+        return all;
     }
 
     @Override
@@ -152,10 +163,11 @@ final class Children implements AutoCloseable {
 
     private Bulletin bulletin(long job) {
         ClusterOutline outline = known.orElseThrow();
+        List<String> retired = node.controlLog().retired();
         return new Bulletin(
                 outline.namedJobs().directory(),
-                outline.drained(),
-                node.controlLog().retired(),
+                outline.drained() || retired.contains(node.id()),
+                retired,
                 posted.apply(job),
                 outline.founders(),
                 outline.format());

@@ -1,17 +1,23 @@
 package io.tidetable.node.jobs;
 
 import io.netty.channel.Channel;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Operator;
+import io.tidetable.client.TidetableException;
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.cluster.OtherJobs;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.node.feeds.FeedSources;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.view.Problem;
 import java.io.IOException;
@@ -26,6 +32,7 @@ public final class ParentRole implements ProcessRole {
     private final NodeShare share;
     private final Gateway gateway;
     private final Children children;
+    private final JobsNeeds needs;
     private final Trials trials;
     private final MainGuard guard;
 
@@ -37,6 +44,7 @@ public final class ParentRole implements ProcessRole {
         trials = new Trials(node.folder());
         guard = new MainGuard(node, trials);
         children = new Children(node, share, this::postedTo);
+        needs = new JobsNeeds(children::areNone, this::statusOfAllJobs);
     }
 
     /** Passes a new connection on to the job of that number. On the connection's loop. */
@@ -64,6 +72,16 @@ public final class ParentRole implements ProcessRole {
     @Override
     public NameRegistry names() {
         return NameRegistry.NONE;
+    }
+
+    @Override
+    public OtherJobs otherJobs() {
+        return needs;
+    }
+
+    @Override
+    public Optional<Reply> objection(AdminRequest.Retire retire) {
+        return needs.objection(retire);
     }
 
     @Override
@@ -104,7 +122,12 @@ public final class ParentRole implements ProcessRole {
     @Override
     public CompletableFuture<?> beginStop(boolean returning) {
         guard.close();
-        return children.endAll(returning ? RestartSignal::send : ProcessHandle::destroy);
+        return children.endAll(returning ? RestartSignal::send : ProcessHandle::destroy)
+                .thenAcceptAsync(
+                        handedOver -> {
+                            if (!handedOver) needs.awaitRelease(node.id(), returning);
+                        },
+                        Thread::startVirtualThread);
     }
 
     @Override
@@ -112,6 +135,14 @@ public final class ParentRole implements ProcessRole {
         guard.close();
         children.close();
         gateway.close();
+    }
+
+    private Optional<Status> statusOfAllJobs() {
+        try (Operator client = Operator.of(node.clients().apply(node.address()))) {
+            return Optional.of(Futures.await(client.status()));
+        } catch (TidetableException _) {
+            return Optional.empty();
+        }
     }
 
     private Reply check(Request.CheckJob check) {

@@ -1,6 +1,7 @@
 package io.tidetable.node.jobs;
 
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.cluster.OtherJobs;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
@@ -26,6 +27,11 @@ public final class ScratchRole implements ProcessRole {
     @Override
     public NameRegistry names() {
         return NameRegistry.NONE;
+    }
+
+    @Override
+    public OtherJobs otherJobs() {
+        return OtherJobs.NONE;
     }
 
     @Override

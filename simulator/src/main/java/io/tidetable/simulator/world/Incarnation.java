@@ -66,6 +66,7 @@ public final class Incarnation {
                         engine,
                         server.sources,
                         NameRegistry.NONE,
+                        world.otherJobs.apply(server),
                         server.stopwatch,
                         ReadTimes.NONE));
         if (server.handicaps.spillsAll && server.index % 2 == 0)

@@ -1,6 +1,7 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.core.config.Tuning;
+import io.tidetable.core.spi.cluster.OtherJobs;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.time.Trace;
@@ -8,6 +9,7 @@ import io.tidetable.wire.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of one cluster, and what lies between them. */
@@ -23,6 +25,10 @@ public final class World {
     public final Network network;
     public final ControlGroup control;
     public final List<Server> servers = new ArrayList<>();
+
+    /** What each new incarnation is told of its machine's other jobs. */
+    public Function<Server, OtherJobs> otherJobs = _ -> OtherJobs.NONE;
+
     final List<Watcher> watchers = new ArrayList<>();
     final Software software;
 

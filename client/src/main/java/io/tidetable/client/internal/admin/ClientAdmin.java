@@ -8,6 +8,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.Where;
 import io.tidetable.client.internal.erasure.JointEraser;
+import io.tidetable.client.internal.jobs.NodeNeeds;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.produce.SendCall;
@@ -214,12 +215,14 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void retire(String node) {
-        // The node that is asked knows only what main needs.
-        if (dispatcher.await(() -> client.status().thenApply(status -> isNeededByAJob(node, status))))
-            throw RefusedException.invalid(
-                    "node '" + node + "' is up, and a job needs its copies or its vote: drain it first");
+        // A node of release 0.9 checks only what main needs.
+        Status status = dispatcher.await(client::status);
+        if (status.jobs().size() > 1 && !status.controller().isEmpty() && NodeNeeds.isInUse(status, node))
+            throw RefusedException.invalid(NodeNeeds.whyNotRetired(node));
         // A retirement needs no controller, and is the same however often and late it arrives.
-        send(id -> new AdminRequest.Retire(id, node), dispatcher.options().timeout());
+        send(
+                changing(id -> new AdminRequest.Retire(id, node)).withoutQuorum(),
+                dispatcher.options().timeout());
     }
 
     @Override
@@ -303,16 +306,14 @@ public final class ClientAdmin implements Admin {
     }
 
     private void send(LongFunction<Request> request, Duration timeout) {
-        var call =
-                new NodeCall<>(dispatcher, Reply.Done.class, request).writing().taking(timeout.dividedBy(2));
-        dispatcher.await(() -> dispatcher.submit(call, timeout, false));
+        send(changing(request), timeout);
     }
 
-    private static boolean isNeededByAJob(String node, Status status) {
-        return status.jobs().size() > 1
-                && !status.controller().isEmpty()
-                && status.nodes().stream()
-                        .anyMatch(each -> each.id().equals(node)
-                                && Set.of("up", "slow", "draining").contains(each.state()));
+    private void send(NodeCall<Reply.Done> call, Duration timeout) {
+        dispatcher.await(() -> dispatcher.submit(call.taking(timeout.dividedBy(2)), timeout, false));
+    }
+
+    private NodeCall<Reply.Done> changing(LongFunction<Request> request) {
+        return new NodeCall<>(dispatcher, Reply.Done.class, request).writing();
     }
 }

@@ -10,11 +10,9 @@ import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Completes the status of main with what each named job says of itself. */
 public final class JointStatus {
@@ -73,12 +71,15 @@ public final class JointStatus {
         return status.covering(
                 own,
                 status.healthy(),
-                status.readyForRestart()
-                        && name.equals(JobDirectory.MAIN)
-                        && status.jobs().size() <= 1,
+                status.readyForRestart() && isSole(status, name),
                 status.problems(),
                 status.problemCodes(),
                 status.nodes());
+    }
+
+    /** Whether the job of that name, whose own status this is, is the cluster's only one. */
+    public static boolean isSole(Status status, String name) {
+        return name.equals(JobDirectory.MAIN) && status.jobs().size() <= 1;
     }
 
     private static Status merge(Status main, List<Report> reports) {
@@ -94,9 +95,8 @@ public final class JointStatus {
             if (report.status.isPresent()) {
                 report.status.get().problems().forEach(problem -> problems.add(job + ": " + problem));
                 codes.addAll(report.status.get().problemCodes());
-                List<String> missing = missingNodes(report.status.get(), main);
-                if (!missing.isEmpty()) {
-                    problems.add(job + ": the nodes " + missing + " are up, but have not joined this job");
+                for (String mismatch : NodeNeeds.mismatches(report.status.get(), main)) {
+                    problems.add(job + ": " + mismatch);
                     codes.add(Problem.Code.JOB_PROCESS);
                 }
             } else {
@@ -104,6 +104,10 @@ public final class JointStatus {
                 codes.add(Problem.Code.JOB_PROCESS);
             }
         }
+        List<Status> heard = reports.stream()
+                .flatMap(report -> report.status.stream())
+                .filter(status -> !status.controller().isEmpty())
+                .toList();
         return main.covering(
                 jobs,
                 healthy,
@@ -117,55 +121,15 @@ public final class JointStatus {
                 problems,
                 codes,
                 main.nodes().stream()
-                        .map(node -> merge(node, reports, coversAll))
+                        .map(node -> NodeNeeds.inAllJobs(
+                                node, heard, heard.size() == main.jobs().size() - 1))
                         .toList());
     }
 
-    /** Whether a named job has answered, has no fault, and runs on every node that is up. */
+    /** Whether a named job has answered, has no fault, and runs on the same nodes as main. */
     public static boolean isHealthy(Optional<Status> job, Status main) {
-        return job.filter(
-                        status -> status.healthy() && missingNodes(status, main).isEmpty())
+        return job.filter(status ->
+                        status.healthy() && NodeNeeds.mismatches(status, main).isEmpty())
                 .isPresent();
-    }
-
-    private static List<String> missingNodes(Status job, Status main) {
-        Set<String> joined = job.nodes().stream()
-                .filter(node -> !node.state().equals("down"))
-                .map(Status.NodeStatus::id)
-                .collect(Collectors.toSet());
-        return main.nodes().stream()
-                .filter(node -> node.state().equals("up") && !joined.contains(node.id()))
-                .map(Status.NodeStatus::id)
-                .toList();
-    }
-
-    /** A node is drained only when every job says so. A job that cannot say may still need the node. */
-    private static Status.NodeStatus merge(Status.NodeStatus node, List<Report> reports, boolean coversAll) {
-        boolean drained = coversAll;
-        boolean voter = node.voter();
-        boolean holdsCopies = node.holdsCopies();
-        for (Report report : reports) {
-            Optional<Status> current =
-                    report.status.filter(status -> !status.controller().isEmpty());
-            Optional<Status.NodeStatus> there = current.flatMap(status -> status.nodes().stream()
-                    .filter(each -> each.id().equals(node.id()))
-                    .findFirst());
-            drained &= there.filter(each -> each.state().equals("drained")).isPresent();
-            voter |= there.filter(Status.NodeStatus::voter).isPresent();
-            holdsCopies |= there.filter(Status.NodeStatus::holdsCopies).isPresent();
-        }
-        String state = node.state().equals("drained") && !drained ? "draining" : node.state();
-        return new Status.NodeStatus(
-                node.id(),
-                node.address(),
-                state,
-                voter,
-                node.domain(),
-                node.weight(),
-                node.owned(),
-                node.inherited(),
-                node.load(),
-                holdsCopies,
-                node.release());
     }
 }

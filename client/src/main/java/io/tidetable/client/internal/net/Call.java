@@ -44,7 +44,7 @@ public abstract class Call<T> implements Exchange {
     /** From when on the last try cannot take effect any more, if it was sent with such a limit. */
     private long tryEndNanos;
 
-    /** The same, for all tries that got no answer. */
+    /** The same, for all tries that got no clear answer. */
     private long lostEndNanos;
 
     /** The failure that waits for {@link #lostEndNanos}. */
@@ -170,8 +170,11 @@ public abstract class Call<T> implements Exchange {
     public final void onReply(Reply reply) {
         if (ended) return;
         if (reply instanceof Reply.Refused refused) onRefusal(new RefusedException(refused));
-        else if (reply instanceof Reply.Unknown unknown) onDoubt(true, unknown.message());
-        else {
+        else if (reply instanceof Reply.Unknown unknown) {
+            // A node that has passed the try on does not know where it is.
+            lostEndNanos = tryEndNanos;
+            onDoubt(true, unknown.message());
+        } else {
             if (rationed()) dispatcher.retryBudget().served(address);
             try {
                 onAnswer(reply);
@@ -265,7 +268,7 @@ public abstract class Call<T> implements Exchange {
 
     /** It waits while a lost try may still take effect, since that could overwrite what the caller writes next. */
     public final void fail(RefusedException refusal) {
-        if (doubtful && !dispatcher.closed() && lostEndNanos - System.nanoTime() > 0) {
+        if (doubtful && dispatcher.canHoldCalls() && lostEndNanos - System.nanoTime() > 0) {
             heldFailure = refusal;
             dueNanos = lostEndNanos;
             dispatcher.park(this);

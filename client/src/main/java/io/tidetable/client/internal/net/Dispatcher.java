@@ -145,7 +145,7 @@ public final class Dispatcher {
         long now = System.nanoTime();
         Reply.ClusterMap map = (Reply.ClusterMap) answer;
         boolean current = !map.cutOff();
-        if (!current) links.suspect(address, now);
+        links.gaveMap(address, current, now);
         boolean news = view.sawMap(map, current, askedNanos, now);
         if (news && links.sweep(now)) wantMap(now);
         wake(call -> call.awaitsMap() || (news && call.dueByNewMap(now)), now);
@@ -163,6 +163,11 @@ public final class Dispatcher {
 
     public boolean closed() {
         return closed;
+    }
+
+    /** Whether a parked call is looked at again. A port's client runs on its node's event loop, which outlasts it. */
+    boolean canHoldCalls() {
+        return !closed || (options.home() != null && options.network() != null);
     }
 
     public ClientOptions options() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** A client's connections, made when first needed, and which nodes have lately failed it. Event loop only. */
@@ -28,6 +29,9 @@ public final class Links {
     private final HostNames names;
     private final List<Map<String, Link>> trafficClasses = List.of(new HashMap<>(), new HashMap<>());
     private final Map<String, Long> suspectedAt = new HashMap<>();
+
+    /** The node that gave the last map, if it was cut off and has not failed since. */
+    private Optional<String> cutOff = Optional.empty();
 
     Links(
             ClientOptions options,
@@ -58,14 +62,30 @@ public final class Links {
 
     public void suspect(String address, long now) {
         suspectedAt.put(address, now);
+        if (cutOff.filter(address::equals).isPresent()) cutOff = Optional.empty();
+    }
+
+    /** @param current false if that node is cut off from the control majority */
+    void gaveMap(String address, boolean current, long now) {
+        if (!current) suspect(address, now);
+        cutOff = current ? Optional.empty() : Optional.of(address);
+    }
+
+    /** A node that is suspected only of being cut off, unless a node with a controller has answered since. The others may be silent. */
+    Optional<String> answersCutOff(long now) {
+        return cutOff.filter(address -> isSuspected(address, now));
+    }
+
+    private boolean isSuspected(String address, long now) {
+        Long since = suspectedAt.get(address);
+        return since != null && now - since <= SUSPICION_NANOS;
     }
 
     /** The address at that turn, or the next that is not suspected, if there is one. */
     public String choose(List<String> addresses, int turn, long now) {
         for (int i = 0; i < addresses.size(); i++) {
             String address = addresses.get(Math.floorMod(turn + i, addresses.size()));
-            Long since = suspectedAt.get(address);
-            if (since == null || now - since > SUSPICION_NANOS) return address;
+            if (!isSuspected(address, now)) return address;
         }
         return addresses.get(Math.floorMod(turn, addresses.size()));
     }

@@ -18,7 +18,9 @@ public final class MapCall extends NodeCall<Reply> {
 
     /** The last map of a node that is cut off will do too. */
     public static MapCall any(Dispatcher dispatcher) {
-        return new MapCall(dispatcher, answer -> true);
+        var call = new MapCall(dispatcher, answer -> true);
+        call.withoutQuorum();
+        return call;
     }
 
     /** A map with every deploy that has ended by now, and with the schemas of that committed epoch's rows. */

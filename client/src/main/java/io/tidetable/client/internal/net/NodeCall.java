@@ -18,6 +18,7 @@ public class NodeCall<T extends Reply> extends Call<T> {
     private int partition = -1;
     private boolean writes;
     private boolean once;
+    private boolean needsQuorum = true;
 
     /** Goes to the first seed that is not suspected, and on to another node if that one fails or is late. */
     public NodeCall(Dispatcher dispatcher, Class<T> answer, LongFunction<Request> request) {
@@ -53,6 +54,12 @@ public class NodeCall<T extends Reply> extends Call<T> {
         return this;
     }
 
+    /** A node that is cut off can answer it. */
+    public NodeCall<T> withoutQuorum() {
+        needsQuorum = false;
+        return this;
+    }
+
     public NodeCall<T> writing() {
         writes = true;
         return this;
@@ -61,7 +68,11 @@ public class NodeCall<T extends Reply> extends Call<T> {
     @Override
     public String route(long now) {
         if (partition >= 0) return dispatcher.view().topology().owner(partition);
-        return node != null ? node : dispatcher.links().choose(dispatcher.view().contacts(), failures(), now);
+        if (node != null) return node;
+        Links links = dispatcher.links();
+        return links.answersCutOff(now)
+                .filter(cutOff -> !needsQuorum)
+                .orElseGet(() -> links.choose(dispatcher.view().contacts(), failures(), now));
     }
 
     @Override

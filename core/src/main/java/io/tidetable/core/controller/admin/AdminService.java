@@ -66,6 +66,9 @@ public final class AdminService {
         else if (forward.request() instanceof Request.GetErasures get) call.answer(purges.pending(get));
         else if (forward.request() instanceof Request.GetTicket get) call.answer(tickets.issue(get.id()));
         else if (forward.request() instanceof Request.GetJointErasure get) call.answer(purges.parts(get));
+        else if (waiting.stream().anyMatch(call::repeats))
+            call.answer(new Reply.Refused(
+                    forward.request().id(), Refusal.BUSY, "this request waits behind another admin request"));
         else if (waiting.size() < MAX_WAITING) waiting.add(call);
         else
             call.answer(new Reply.Refused(forward.request().id(), Refusal.BUSY, "too many admin requests are waiting"));
@@ -157,6 +160,9 @@ public final class AdminService {
                 moveOn();
             }
             case AdminRequest.Drain drain -> drains.drain(call, drain);
+            // It must not drain the node's next process.
+            case AdminRequest.HandOver _
+            when !context.state().isMember(call.from) -> call.refuse("the node that asked has ended");
             case AdminRequest.HandOver handOver -> drains.handOver(call, handOver);
             case AdminRequest.Purge purge -> purges.purge(call, purge);
             case AdminRequest.RecordErasure record -> purges.record(call, record);
@@ -198,6 +204,14 @@ public final class AdminService {
 
         Request.ForController request() {
             return forward.request() instanceof Request.Ticketed ticketed ? ticketed.request() : forward.request();
+        }
+
+        /** A node repeats its own drain or handover until that shows, which must not fill the queue. */
+        boolean repeats(Call earlier) {
+            return (forward.request() instanceof AdminRequest.HandOver
+                            || forward.request() instanceof AdminRequest.Drain)
+                    && from.equals(earlier.from)
+                    && forward.request().equals(earlier.forward.request());
         }
 
         List<Duty> droppedDuties() {

@@ -32,7 +32,7 @@ final class Drains {
         else call.refuse("there is no node named '" + drain.node() + "'");
     }
 
-    /** A node that stops keeps its vote. Its disk goes on counting as a copy only if an operator has said that it returns. */
+    /** The disk of a node that stops goes on counting as a copy and a vote only if an operator has said that it returns. */
     void handOver(AdminCall call, AdminRequest.HandOver handOver) {
         release(
                 call,

@@ -10,6 +10,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -92,6 +93,7 @@ public final class Admissions {
         retire(join.retiring());
         retire(context.ports().controlLog().retired());
         noteSuccessor(peer);
+        if (state.retired().contains(peer.name()) && quorumNeeds(peer.name())) return;
         if (state.retired().contains(peer.name()))
             context.sendDiscovery(
                     peer.address(),
@@ -100,6 +102,13 @@ public final class Admissions {
             context.sendDiscovery(peer.address(), new ToMember.Removed(peer.incarnation()));
         else if (state.member(peer.name()) == null) joining.put(peer.name(), join);
         else barIfNamesake(peer, Objects.requireNonNull(state.member(peer.name())));
+    }
+
+    /** A quorum recovery may have had to rely on retired machines. Ending them would end the quorum again. */
+    private boolean quorumNeeds(String node) {
+        List<String> voters = context.ports().controlLog().voters();
+        return voters.contains(node)
+                && voters.stream().filter(voter -> state.member(voter) != null).count() <= ControlLog.VOTERS / 2;
     }
 
     /**
@@ -152,6 +161,7 @@ public final class Admissions {
                     || retiring.contains(member.name())) continue;
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));
+            if (member.draining()) decisions.add(new Decision.Decommission(member.name(), true));
             Optional<Decision> fence = join.diskFull()
                     ? Optional.of(fencing.diskFailed(member.name()))
                     : fencing.returnsFromCrash(member.name());
@@ -169,16 +179,20 @@ public final class Admissions {
 
     /**
      * Returns whether the node is retired now. A node that reaches no controller takes any retirement, and cannot see that
-     * the machine is up. Its copies may be the last, so it stays until it is drained or removed.
+     * the machine is up. Its copies or its vote may be the last, in this job or another, so it stays until it is drained or removed.
      */
     private boolean retireOrDrain(String node, List<Decision> decisions) {
         Member member = state.member(node);
-        if (member == null || !state.needsCopyOn(node)) {
+        boolean needed = member != null
+                && (state.needsCopyOn(node)
+                        || context.ports().controlLog().voters().contains(node));
+        if (!needed && !context.ports().otherJobs().mayNeed(node)) {
             decisions.add(new Decision.Retire(node));
             context.ports().controlLog().retire(node, () -> {});
             return true;
         }
-        if (!member.draining()
+        if (member != null
+                && !member.draining()
                 && !tracker.inDoubt(member.peer())
                 && state.nodes().stayingWithout(node) >= ReplicaSet.SIZE)
             decisions.add(new Decision.Decommission(node, true));

@@ -61,7 +61,7 @@ public final class Planner {
     /** @param state as it will be after the decisions about members that go into the same record */
     public List<Decision.Assign> repairs(ClusterState state, StalledLinks stalledLinks) {
         int members = state.members().size();
-        boolean enough = members >= copies && (!state.layout().owners().isEmpty() || mayStart.test(members));
+        boolean enough = members >= copies && (!state.layout().owners().isEmpty() || isFoundable(state));
         var look = new Look(state, state.version(), enough);
         if (look.equals(lastLook)) return List.of();
         lastLook = look;
@@ -84,6 +84,13 @@ public final class Planner {
                 terms.add(new Decision.Assign(partition, succession.replicaSet(partition, copies)));
         }
         return terms;
+    }
+
+    /** A drained machine joins a new job too, but gets no share of it. */
+    private boolean isFoundable(ClusterState state) {
+        int founders = (int)
+                state.members().stream().filter(member -> !member.draining()).count();
+        return founders >= copies && mayStart.test(founders);
     }
 
     private static List<String> absent(ClusterState state, Placement placement) {
