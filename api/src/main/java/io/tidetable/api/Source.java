@@ -12,7 +12,7 @@ public interface Source extends Schema, Flow {
 
     /**
      * Declares other names of a field. An event may have any of them, also if it was sent or stored before the deploy. If it has
-     * several, one whose value is not 0, false or empty counts, and the field's own name comes first. The cluster remembers
+     * several, the field's own name counts, and former names must agree. The cluster remembers
      * these names for later versions of the job.
      *
      * @return that field
@@ -36,7 +36,8 @@ public interface Source extends Schema, Flow {
 
     /**
      * Declares that a Kafka record or a file may lack the field although it has names that the job does not know. The field then has its
-     * default. Without this, such input is taken for misnamed, and is not applied.
+     * default. Without this, such input is taken for misnamed, and is not applied. Input that shows signs of a rename is not applied either
+     * way, such as an unknown name that differs from the field's only in case or punctuation.
      *
      * @return that field
      */

@@ -44,6 +44,7 @@ public final class EventBatch {
     private final int[] named;
 
     private final Rename[] renames;
+    private final Rename[] formerNames;
     private final List<FormerName> replacements;
 
     /** The replaced names without a number under which the open event has values. */
@@ -96,6 +97,7 @@ public final class EventBatch {
                 .filter(field -> source.fields().get(field).required())
                 .toArray();
         renames = source.dropped().renames().toArray(Rename[]::new);
+        formerNames = source.dropped().renamed().toArray(Rename[]::new);
         replacements = source.dropped().declared().former().stream()
                 .filter(former -> former.fate() == FormerName.Fate.REPLACED)
                 .toList();
@@ -239,6 +241,7 @@ public final class EventBatch {
         for (int field : required)
             if (starts[field] < 0 && !source.underAnyName(field, name -> starts[name] >= 0))
                 throw RefusedException.invalid("field '" + fields[field].name() + "' is missing");
+        for (Rename pair : formerNames) if (hasValue(pair.dropped())) settle(pair);
         boolean inOrder = true;
         for (int i = 0; i < fields.length; i++) {
             if (starts[i] >= 0) named[i]++;
@@ -266,6 +269,41 @@ public final class EventBatch {
         if (inOrder) events.raw(values.array(), 0, bytes);
         else for (int i = 0; i < width; i++) events.raw(values.array(), starts[i], ends[i] - starts[i]);
         discardEvent();
+    }
+
+    /**
+     * A node gives a field the first value among its names that is not the default, since a packed event does not show which names were
+     * given. So a former name's value is left out if it would beat a given default, and former names must agree.
+     */
+    private void settle(Rename pair) {
+        if (hasValue(pair.successor())) {
+            if (isDefault(pair.successor())) leaveOut(pair.dropped());
+            return;
+        }
+        for (Rename other : formerNames) {
+            int one = pair.dropped(), two = other.dropped();
+            if (other.successor() == pair.successor()
+                    && hasValue(two)
+                    && !Arrays.equals(values.array(), starts[one], ends[one], values.array(), starts[two], ends[two]))
+                throw RefusedException.invalid("field '%s' has different values under its former names '%s' and '%s'"
+                        .formatted(
+                                source.fields().get(pair.successor()).name(),
+                                source.fields().get(one).name(),
+                                source.fields().get(two).name()));
+        }
+    }
+
+    private void leaveOut(int field) {
+        starts[field] = NULL;
+        hasStrayBytes = true;
+    }
+
+    /** For Tidetable's own readers of formats that write every field: a default there counts as no value, if another of the field's names has one. */
+    public void yieldToOtherNames(int field) {
+        if (hasValue(field)
+                && isDefault(field)
+                && source.underAnyName(source.successorOf(field), name -> hasValue(name) && !isDefault(name)))
+            leaveOut(field);
     }
 
     /** A null does not stand in for the replaced value, because exports write one in every column that a row lacks. */

@@ -8,6 +8,7 @@ import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.jobs.Lapse;
+import io.tidetable.wire.names.FieldNames;
 import io.tidetable.wire.names.FormerName;
 import io.tidetable.wire.names.SourceNames;
 import java.util.ArrayList;
@@ -128,7 +129,8 @@ public final class Schema {
         this.number = number;
         this.fields = List.copyOf(fields);
         readAs = fields.toArray(Catalog.Field[]::new);
-        for (Rename pair : dropped.renamed) readAs[pair.dropped()] = fields.get(pair.successor());
+        for (Rename pair : dropped.renamed)
+            readAs[pair.dropped()] = underFormerName(fields.get(pair.dropped()).name(), fields.get(pair.successor()));
         declaredBytes = fields.stream()
                 .mapToLong(field -> (long) field.size() * (field.type() == FieldType.FLOATS ? Float.BYTES : 1))
                 .sum();
@@ -144,6 +146,22 @@ public final class Schema {
                         .add(i);
         }
         byParent.replaceAll((parent, numbers) -> List.copyOf(numbers));
+    }
+
+    /** A former name that says "time" goes on taking times, although its successor's does not say so. */
+    private static Catalog.Field underFormerName(String former, Catalog.Field now) {
+        boolean saysMore = FieldNames.speaksOfTime(former)
+                && !FieldNames.isTime(now.name())
+                && FieldNames.unitOf(former) == FieldNames.unitOf(now.name());
+        return new Catalog.Field(
+                saysMore ? former : now.name(),
+                now.type(),
+                now.size(),
+                now.choices(),
+                now.least(),
+                now.required(),
+                now.mostItems(),
+                now.mostItemBytes());
     }
 
     /** The same schema, whose {@link #number} counts in that job alone. */

@@ -1,6 +1,7 @@
 package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.names.FieldNames;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -10,8 +11,6 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -20,9 +19,6 @@ import java.util.regex.Pattern;
  */
 public final class Times {
     private static final Pattern DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
-    private static final Pattern WORD_BREAK = Pattern.compile("[_.]|(?<=[a-z])(?=[A-Z])");
-    private static final Set<String> TIME_WORDS =
-            Set.of("ts", "time", "timestamp", "datetime", "at", "created", "updated");
     private static final DateTimeFormatter FORMAT = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
@@ -53,27 +49,16 @@ public final class Times {
 
     /** Whether the field's name has a word such as "at" or "time". */
     public static boolean isTime(String field) {
-        return WORD_BREAK.splitAsStream(field).anyMatch(word -> TIME_WORDS.contains(word.toLowerCase(Locale.ROOT)));
+        return FieldNames.isTime(field);
     }
 
     /** Whether the field's name ends in a unit, such as "ms". */
     public static boolean namesUnit(String field) {
-        return namedUnit(field).isPresent();
+        return FieldNames.namesUnit(field);
     }
 
     public static ChronoUnit unitOf(String field) {
-        return namedUnit(field).orElse(ChronoUnit.MILLIS);
-    }
-
-    private static Optional<ChronoUnit> namedUnit(String field) {
-        String[] words = WORD_BREAK.split(field, -1);
-        return switch (words[words.length - 1].toLowerCase(Locale.ROOT)) {
-            case "s", "sec", "secs", "seconds" -> Optional.of(ChronoUnit.SECONDS);
-            case "ms", "millis" -> Optional.of(ChronoUnit.MILLIS);
-            case "us", "micros" -> Optional.of(ChronoUnit.MICROS);
-            case "ns", "nanos" -> Optional.of(ChronoUnit.NANOS);
-            default -> Optional.empty();
-        };
+        return FieldNames.unitOf(field);
     }
 
     private static RefusedException refusal(Catalog.Field field, String text, String why) {

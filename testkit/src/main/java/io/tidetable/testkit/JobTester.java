@@ -22,6 +22,7 @@ import io.tidetable.wire.catalog.FieldAnswers;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.catalog.Outputs;
+import io.tidetable.wire.catalog.RenamedUnits;
 import io.tidetable.wire.derived.IndexRows;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
@@ -247,6 +248,7 @@ public final class JobTester implements AutoCloseable {
                 engine.describe(spec, previous == null ? null : FieldAnswers.noted(previous, dropped)),
                 lastEpochMillis);
         if (previous != null) {
+            RenamedUnits.check(previous, spec, catalog);
             var duties = new DutyChange(previous.duties(), catalog.duties(), dropped)
                     .withCopies(previous, catalog)
                     .withDerived(previous, catalog)

@@ -44,7 +44,21 @@ class FormerNamesTest {
             assertThat(valueOf(tester, Map.of("cents", 5))).isEqualTo(5);
             assertThat(valueOf(tester, Map.of("amount", 6))).isEqualTo(6);
             assertThat(valueOf(tester, Map.of("cents", 5, "amount", 7))).isEqualTo(7);
-            assertThat(valueOf(tester, Map.of("cents", 8, "amount", 0))).isEqualTo(8);
+            assertThat(valueOf(tester, Map.of("cents", 8, "amount", 0))).isZero();
+        }
+    }
+
+    @Test
+    void aRenameToAnotherUnitIsRefused() {
+        try (var tester = new JobTester(summing(orders -> orders.integer("created_s")))) {
+            assertThatThrownBy(() -> tester.deploy(
+                            summing(orders -> orders.formerly(orders.integer("banned_at"), "created_s")), Map.of()))
+                    .hasMessageContainingAll("counts seconds", "millis", "--replaced orders.created_s=banned_at");
+            tester.deploy(summing(orders -> orders.formerly(orders.integer("banned_at_s"), "created_s")), Map.of());
+            assertThat(valueOf(tester, Map.of("created_s", 5))).isEqualTo(5);
+        }
+        try (var tester = new JobTester(summing(orders -> orders.integer("length")))) {
+            tester.deploy(summing(orders -> orders.formerly(orders.integer("length_s"), "length")), Map.of());
         }
     }
 

@@ -2,6 +2,7 @@ package io.tidetable.kafka.common;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.names.FormerName;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -14,8 +15,10 @@ import java.util.TreeSet;
  *
  * @param fields those that either names, by their present names
  * @param replaced the names that a record may not have without their successors, even if those may be missing
+ * @param keepsArrivals whether a partition's state may say when those fields last came, which nodes of 0.9.0 could not read
  */
-public record MissingParameter(Set<String> entries, Set<String> fields, List<FormerName> replaced) {
+public record MissingParameter(
+        Set<String> entries, Set<String> fields, List<FormerName> replaced, boolean keepsArrivals) {
     static MissingParameter parse(Map<String, String> values, RecordFormat format, Catalog catalog) {
         String value = values.get(SourceSettings.MISSING);
         Set<String> entries =
@@ -32,7 +35,7 @@ public record MissingParameter(Set<String> entries, Set<String> fields, List<For
         var released = new ReleasedMissing(
                 entries, all, catalog.firstWidth(format.source().name()));
         return new MissingParameter(
-                entries, fields, released.withoutDenied(format.names().replaced()));
+                entries, fields, released.withoutDenied(format.names().replaced()), RevisedRules.holdIn(catalog));
     }
 
     /** The parameter's value with those fields added. */

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Which names a record's value has. A JSON value has its members, also those that are null. Any other has those of its schema. */
+/** Which names a record's value has. A JSON value has its members, also those that are null. Any other has those of its schema, and of the branches that it takes in that schema's unions. */
 public final class RecordShape {
     private final RecordFormat format;
     private final Schema schema;
@@ -64,6 +64,11 @@ public final class RecordShape {
     public void addFields(EventBatch event) {
         for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1))
             if (event.isNamed(field) || schema.underAnyName(field, event::isNamed)) addField(field);
+    }
+
+    public void addAll(RecordShape part) {
+        lacking.and(part.lacking);
+        unread.addAll(part.unread);
     }
 
     public void addUnread(String path) {

@@ -2,7 +2,6 @@ package io.tidetable.kafka.common;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.wire.names.FormerName;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +19,6 @@ public final class ReplacedValues {
 
     // Of the present record.
     private final Set<String> given = new HashSet<>();
-    private final BitSet absent = new BitSet();
 
     public ReplacedValues(RecordFormat format) {
         envelope = format.envelope();
@@ -40,25 +38,16 @@ public final class ReplacedValues {
         given.add(path);
     }
 
-    /** The record lacks the field, although its schema may fill in a default. */
-    public void lack(int field) {
-        absent.set(field);
-    }
-
     public void clear() {
         given.clear();
-        absent.clear();
     }
 
-    /** Ask once the record has been read into the batch's open event. */
+    /** Ask once the record has been read into the batch's open event, and before any schema's defaults are filled in. */
     public Optional<FormerName> lost(EventBatch event) {
         if (given.isEmpty()) return Optional.empty();
         return pairs.stream()
                 .filter(pair -> given.contains(envelope + pair.name())
-                        && !event.source()
-                                .underAnyName(
-                                        event.source().field(pair.successor()),
-                                        field -> event.hasValue(field) && !absent.get(field)))
+                        && !event.source().underAnyName(event.source().field(pair.successor()), event::hasValue))
                 .findFirst();
     }
 }

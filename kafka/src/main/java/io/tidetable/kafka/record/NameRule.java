@@ -5,22 +5,30 @@ import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.names.FieldNames;
 import io.tidetable.wire.names.FormerName;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Makes a dead letter of a record that lacks a field and has a name that the job does not know, because that is how a renamed field
  * looks. A letter can be sent again, and a default that was applied cannot be taken back. So it does of a record that has a replaced
- * name without its successor. One thread.
+ * name without its successor. For an optional field it needs more: a name that is spelt like the field's, or the signs that
+ * {@link OptionalFields} looks for. One thread.
  */
 public final class NameRule implements RecordDecoder.Watch {
     /** Such a letter's cause has this after the record's place. */
     public static final String MISNAMED = "the record seems misnamed: ";
+
+    private static final int MAX_LOOKALIKES = 1024;
+    private static final BitSet NONE = new BitSet();
 
     private final SourceSettings settings;
     private final List<String> fields;
@@ -36,6 +44,14 @@ public final class NameRule implements RecordDecoder.Watch {
     /** The objects that hold such a name. Their members are judged instead. */
     private final Set<String> parents = new HashSet<>();
 
+    /** The other fields that the job reads from the value, by their {@link FieldNames#letters}. */
+    private final Map<String, Integer> optionalByLetters = new HashMap<>();
+
+    /** For each unknown name that has come lately, the optional field that is spelt like it, or -1. */
+    private final Map<String, Integer> lookalikes = new HashMap<>();
+
+    private final OptionalFields optional;
+
     private FieldHistory history = FieldHistory.NONE;
     private boolean refused;
 
@@ -47,6 +63,10 @@ public final class NameRule implements RecordDecoder.Watch {
             required.set(field, settings.source().fields().get(field).required());
             expected.set(field, !settings.missing().fields().contains(fields.get(field)));
         });
+        BitSet mayLack = (BitSet) read.clone();
+        mayLack.andNot(expected);
+        optional = new OptionalFields(mayLack);
+        mayLack.stream().forEach(field -> optionalByLetters.put(FieldNames.letters(fields.get(field)), field));
         for (FormerName former : settings.format().names().former()) {
             if (former.fate() == FormerName.Fate.INFERRED) continue;
             String name = former.name();
@@ -61,6 +81,16 @@ public final class NameRule implements RecordDecoder.Watch {
         history = released;
     }
 
+    /** Goes on from what the partition's last reader knew. */
+    public void resume(OptionalFields.State state) {
+        optional.resume(state);
+    }
+
+    /** What the next reader must know, as far as the cluster's format can hold it. */
+    public OptionalFields.State state() {
+        return settings.missing().keepsArrivals() ? optional.state() : OptionalFields.State.NONE;
+    }
+
     /** Whether it has refused a record since the last call. */
     public boolean takeRefused() {
         boolean had = refused;
@@ -72,23 +102,36 @@ public final class NameRule implements RecordDecoder.Watch {
     public void see(ConsumerRecord<?, ?> record, RecordShape shape) {
         if (shape.lost().isPresent())
             throw refusal(shape.lost().get().problem(settings.source().name()));
+        BitSet vanished = optional.isEmpty() ? NONE : optional.renamedIn(shape, unknown(shape));
         if (shape.lacking().isEmpty() || shape.unread().isEmpty()) return;
         for (FormerName pair : settings.missing().replaced())
             if (shape.unread().contains(pair.name()) && shape.lacking().get(fields.indexOf(pair.successor())))
                 throw refusal(pair.problem(settings.source().name()));
         BitSet misnamed = misnamed(shape);
         if (!misnamed.isEmpty()) throw refusal("it " + problem(misnamed, unknown(shape)));
+        if (!vanished.isEmpty())
+            throw refusal(
+                    "it " + problem(vanished, unknown(shape))
+                            + ". Those fields have stopped coming since a new name first came, and the records until now were applied with their defaults");
     }
 
     /** The fields that the record lacks, and may have under a name that the job does not know. */
     public BitSet misnamed(RecordShape shape) {
         BitSet misnamed = new BitSet();
         BitSet lacking = shape.lacking();
-        if (!lacking.intersects(expected)) return misnamed;
+        if (lacking.isEmpty()) return misnamed;
         List<String> unknown = unknown(shape);
         for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1))
-            for (String name : unknown) if (expected.get(field) && !history.excuses(field, name)) misnamed.set(field);
+            for (String name : unknown)
+                if (expected.get(field) ? !history.excuses(field, name) : lookalikeOf(name) == field)
+                    misnamed.set(field);
         return misnamed;
+    }
+
+    private int lookalikeOf(String unknown) {
+        if (lookalikes.size() > MAX_LOOKALIKES) lookalikes.clear();
+        return lookalikes.computeIfAbsent(
+                unknown, name -> optionalByLetters.getOrDefault(FieldNames.letters(name), -1));
     }
 
     /** Whether the record has none of the fields, not even a required one, so that no declaration of optional fields would help. */
@@ -112,14 +155,17 @@ public final class NameRule implements RecordDecoder.Watch {
 
     /** What is wrong with a record and what to do, in words that follow its subject. */
     public String problem(BitSet misnamed, Collection<String> unknown) {
+        Set<String> spellings = unknown.stream().map(FieldNames::letters).collect(Collectors.toSet());
         List<String> mayLack = misnamed.stream()
-                .filter(field -> !required.get(field))
+                .filter(field -> expected.get(field) && !required.get(field))
                 .mapToObj(fields::get)
+                .filter(field -> !spellings.contains(FieldNames.letters(field)))
                 .toList();
         String source = settings.source().name();
         String problem =
                 ("lacks the fields %s, and the job does not know its %s. If a field has another name, declare that by"
-                                + " formerly(), or deploy with --renamed %s.NAME=FIELD")
+                                + " formerly(), or deploy with --renamed %s.NAME=FIELD. If the job does not need a name, declare"
+                                + " that by ignores(), or deploy with --drop field:%<s.NAME")
                         .formatted(
                                 FieldCensus.some(
                                         misnamed.stream().mapToObj(fields::get).toList()),

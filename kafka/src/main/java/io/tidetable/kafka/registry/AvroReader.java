@@ -2,6 +2,7 @@ package io.tidetable.kafka.registry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.time.TimeType;
 import io.tidetable.wire.FieldType;
 import java.io.EOFException;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,16 +69,41 @@ final class AvroReader implements RegistryValues.ValueReader {
             reportInside(schema, path);
             return skip(schema, path);
         }
-        if (schema.isUnion()) {
-            List<Step> branches =
-                    schema.getTypes().stream().map(branch -> step(branch, path)).toList();
-            return () -> branches.get(in.readIndex()).read();
-        }
+        if (schema.isUnion()) return union(schema, path);
         if (schema.getType() == Schema.Type.NULL) return event.onNull(path)::run;
         if (schema.getType() == Schema.Type.RECORD && event.holdsFields(path)) return record(schema, path);
         return event.field(path)
                 .map(target -> time(schema, target).orElseGet(() -> value(schema, target)))
                 .orElseGet(() -> record(schema, path));
+    }
+
+    /** Among several kinds of value, each has only its own names. A null has all of them, since it lacks nothing. */
+    private Step union(Schema schema, String path) {
+        RecordShape outer = event.shape;
+        boolean hasKinds = schema.getTypes().size() > (schema.isNullable() ? 2 : 1);
+        RecordShape ofNull = outer.blank();
+        List<Step> branches = new ArrayList<>();
+        for (Schema branch : schema.getTypes()) {
+            if (hasKinds) event.shape = branch.isNullable() ? ofNull : outer.blank();
+            Step step = step(branch, path);
+            ofNull.lacking().and(event.shape.lacking());
+            branches.add(hasKinds ? after(event.onBranch(event.shape), step) : step);
+        }
+        event.shape = outer;
+        return () -> branches.get(in.readIndex()).read();
+    }
+
+    private static Step after(Runnable first, Step step) {
+        return () -> {
+            first.run();
+            step.read();
+        };
+    }
+
+    private Step member(Schema schema, String path) {
+        Step step = step(schema, path);
+        if (schema.isNullable() || event.holdsFields(path)) return step;
+        return event.onAlwaysWritten(path).map(note -> after(note, step)).orElse(step);
     }
 
     private Step skip(Schema schema, String path) {
@@ -118,7 +145,7 @@ final class AvroReader implements RegistryValues.ValueReader {
         }
         Runnable found = event.onRecord(path);
         Step[] fields = schema.getFields().stream()
-                .map(field -> step(field.schema(), pathOf(field, schema, path)))
+                .map(field -> member(field.schema(), pathOf(field, schema, path)))
                 .toArray(Step[]::new);
         return () -> {
             found.run();

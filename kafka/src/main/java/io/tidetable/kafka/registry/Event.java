@@ -6,12 +6,19 @@ import io.tidetable.client.Schema;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.ReplacedValues;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** The event that a value fills, with its fields by their paths in the value. The whole value has the empty path. */
 final class Event {
+    private record Absent(int field, Runnable setDefault) {}
+
     private final RecordFormat format;
     private final Schema paths;
     private final Set<String> parentsOfDropped;
@@ -19,9 +26,14 @@ final class Event {
     private final EventBatch batch;
     private final Consumer<String> unread;
 
-    /** Of the schema that is in use. Its reader fills it while it fits the schema to the source. */
+    /** Of the schema that is in use, and after {@link #end} of the value. A reader fills it while it fits its schema to the source. */
     RecordShape shape;
 
+    // Of the present value.
+    private final List<RecordShape> branches = new ArrayList<>();
+    private final Deque<Absent> absents = new ArrayDeque<>();
+    private final BitSet alwaysWritten = new BitSet();
+    private final RecordShape withBranches;
     private boolean foundEnvelope;
     private boolean deleted;
 
@@ -32,6 +44,7 @@ final class Event {
         paths = format.paths();
         parentsOfDropped = format.parentsOfDropped();
         shape = new RecordShape(format);
+        withBranches = new RecordShape(format);
         replaced = new ReplacedValues(format);
     }
 
@@ -74,10 +87,29 @@ final class Event {
         return replaced.paths().stream().anyMatch(name -> (name + ".").startsWith(path + "."));
     }
 
-    /** What to run when a value lacks that path, which its schema has. */
-    Runnable onAbsent(String path) {
+    /** What to run when a value lacks that path. A field gets its schema's default last, and only if none of its names has a value. */
+    Runnable onAbsent(String path, Runnable setDefault) {
         int number = paths.find(path);
-        return number < 0 || replaced.paths().isEmpty() ? () -> {} : () -> replaced.lack(number);
+        if (number < 0 || holdsFields(path)) return setDefault;
+        if (replaced.paths().isEmpty() && !hasOtherNames(number)) return setDefault;
+        var absent = new Absent(number, setDefault);
+        boolean isFormer = batch.source().successorOf(number) != number;
+        return isFormer ? () -> absents.addLast(absent) : () -> absents.addFirst(absent);
+    }
+
+    /** What to run, if anything, when a value has that path because its schema has no way to leave it out. */
+    Optional<Runnable> onAlwaysWritten(String path) {
+        int number = paths.find(path);
+        return number >= 0 && hasOtherNames(number) ? Optional.of(() -> alwaysWritten.set(number)) : Optional.empty();
+    }
+
+    private boolean hasOtherNames(int number) {
+        return batch.source().underAnyName(batch.source().successorOf(number), name -> name != number);
+    }
+
+    /** What to run when a value takes the branch of a union that has those names. */
+    Runnable onBranch(RecordShape names) {
+        return () -> branches.add(names);
     }
 
     void reportUnread(String path) {
@@ -103,10 +135,23 @@ final class Event {
         foundEnvelope = format.envelope().isEmpty();
         deleted = false;
         replaced.clear();
+        branches.clear();
+        absents.clear();
+        alwaysWritten.clear();
     }
 
     void end() {
+        if (!branches.isEmpty()) {
+            withBranches.clear();
+            withBranches.addAll(shape);
+            branches.forEach(withBranches::addAll);
+            shape = withBranches;
+        }
         shape.setLost(replaced.lost(batch));
+        if (!alwaysWritten.isEmpty()) alwaysWritten.stream().forEach(batch::yieldToOtherNames);
+        for (Absent absent : absents)
+            if (!batch.source().underAnyName(batch.source().successorOf(absent.field), batch::hasValue))
+                absent.setDefault.run();
     }
 
     boolean isDeleted() {

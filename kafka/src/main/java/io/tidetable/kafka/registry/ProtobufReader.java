@@ -84,12 +84,8 @@ final class ProtobufReader implements RegistryValues.ValueReader {
             Binding<?> binding = bind(field, child);
             Runnable absent = field.label() == Label.REQUIRED
                     ? fail(() -> RefusedException.invalid("the value lacks '" + child + "', which its schema requires"))
-                    : binding.whenAbsent;
+                    : event.onAbsent(child, binding.whenAbsent);
             needed.put(field, binding.value);
-            Runnable lacked = event.onAbsent(child);
-            steps.add(() -> {
-                if (!binding.value.present) lacked.run();
-            });
             steps.add(() -> (binding.value.present ? binding.set : absent).run());
         }
         return new Binding<>(

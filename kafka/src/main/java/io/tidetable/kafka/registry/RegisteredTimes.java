@@ -2,8 +2,8 @@ package io.tidetable.kafka.registry;
 
 import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.time.JsonMeaning;
 import io.tidetable.kafka.time.JsonSchemas;
-import io.tidetable.kafka.time.TimeType;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class RegisteredTimes {
     private final RecordFormat format;
     private final Optional<SchemaRegistry> registry;
-    private final Map<SchemaId, Supplier<Map<String, TimeType.Conversion>>> known = new HashMap<>();
+    private final Map<SchemaId, Supplier<Map<String, JsonMeaning>>> known = new HashMap<>();
 
     public RegisteredTimes(RecordFormat format) {
         this.format = format;
@@ -29,18 +29,18 @@ public final class RegisteredTimes {
      * @throws RefusedException if the schema is missing or of no use
      * @throws org.apache.kafka.common.KafkaException if the record must wait for the registry
      */
-    public Map<String, TimeType.Conversion> of(SchemaId id) {
+    public Map<String, JsonMeaning> of(SchemaId id) {
         if (registry.isEmpty()) return Map.of();
         if (known.size() > RegistryValues.MAX_SCHEMAS) known.clear();
         return known.computeIfAbsent(id, this::fetch).get();
     }
 
-    private Supplier<Map<String, TimeType.Conversion>> fetch(SchemaId id) {
+    private Supplier<Map<String, JsonMeaning>> fetch(SchemaId id) {
         try {
             Map<String, JsonNode> documents = new HashMap<>();
             for (SchemaText text : registry.orElseThrow().texts(id))
                 documents.putIfAbsent(text.name(), JsonMapper.shared().readTree(text.text()));
-            Map<String, TimeType.Conversion> times = JsonSchemas.inRegistry(documents, format);
+            Map<String, JsonMeaning> times = JsonSchemas.inRegistry(documents, format);
             return () -> times;
         } catch (IllegalArgumentException | JacksonException e) {
             return () -> {

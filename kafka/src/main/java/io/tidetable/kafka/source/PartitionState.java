@@ -5,6 +5,7 @@ import io.tidetable.kafka.log.LastKeys;
 import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.log.ReadTail;
 import io.tidetable.kafka.log.RecordFingerprint;
+import io.tidetable.kafka.record.OptionalFields;
 import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;
@@ -31,7 +32,8 @@ record PartitionState(
         ReadTail tail,
         EpochHistory history,
         Backfill.History backfill,
-        @Since(Format.V7) FieldHistory fields) {
+        @Since(Format.V7) FieldHistory fields,
+        @Since(Format.V9) OptionalFields.State optional) {
     private static final StoredCodec<PartitionState> CODEC = StoredCodec.of(PartitionState.class);
 
     static PartitionState of(StreamState state) {
@@ -50,7 +52,8 @@ record PartitionState(
                 continues ? stored.tail : stored.tail.onlyLast(),
                 stored.history,
                 stored.backfill,
-                stored.fields);
+                stored.fields,
+                stored.optional);
     }
 
     /** For a stream that has no state, because nothing has been read yet, or nothing since release 0.6.0. */
@@ -71,20 +74,29 @@ record PartitionState(
                 tail,
                 new EpochHistory(at.leaderEpoch(), Position.of(marks.epochEnd())),
                 Backfill.History.NONE,
-                FieldHistory.NONE);
+                FieldHistory.NONE,
+                OptionalFields.State.NONE);
     }
 
     /** @param records all between this state's position and that one */
     PartitionState after(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position reached) {
         EpochHistory epochs = history;
         for (var record : records) epochs = epochs.with(record.leaderEpoch().orElse(-1), record.offset());
-        return new PartitionState(topicId, reached, withAborted, tail.with(records), epochs, backfill, fields);
+        return new PartitionState(
+                topicId, reached, withAborted, tail.with(records), epochs, backfill, fields, optional);
     }
 
     /** Past offsets that have expired. */
     PartitionState skippingTo(long offset) {
         return new PartitionState(
-                topicId, next.advance(offset, Optional.empty()), withAborted, ReadTail.NONE, history, backfill, fields);
+                topicId,
+                next.advance(offset, Optional.empty()),
+                withAborted,
+                ReadTail.NONE,
+                history,
+                backfill,
+                fields,
+                optional);
     }
 
     /** Back where the leader says that its log parts from what was read, unless {@link EpochHistory#partingAt that is in doubt}. */
@@ -97,18 +109,27 @@ record PartitionState(
                         ReadTail.NONE,
                         epochs,
                         Backfill.History.NONE,
-                        fields));
+                        fields,
+                        optional));
     }
 
     PartitionState with(Backfill.History offsets) {
-        return new PartitionState(topicId, next, withAborted, tail, history, offsets, fields);
+        return new PartitionState(topicId, next, withAborted, tail, history, offsets, fields, optional);
+    }
+
+    PartitionState with(OptionalFields.State arrivals) {
+        return new PartitionState(topicId, next, withAborted, tail, history, backfill, fields, arrivals);
     }
 
     /** A long history of fields leaves room for fewer keys. */
     StreamState toStreamState() {
-        byte[] bytes = CODEC.encode(this);
-        if (bytes.length <= StreamState.MAX_BYTES || tail.keys().entries().isEmpty()) return new StreamState(bytes);
-        return new PartitionState(topicId, next, withAborted, tail.withFewerKeys(), history, backfill, fields)
+        byte[] bytes = CODEC.encode(Format.CURRENT, this);
+        if (bytes.length <= StreamState.MAX_BYTES) return new StreamState(bytes);
+        if (tail.keys().entries().isEmpty())
+            return optional.equals(OptionalFields.State.NONE)
+                    ? new StreamState(bytes)
+                    : with(OptionalFields.State.NONE).toStreamState();
+        return new PartitionState(topicId, next, withAborted, tail.withFewerKeys(), history, backfill, fields, optional)
                 .toStreamState();
     }
 }

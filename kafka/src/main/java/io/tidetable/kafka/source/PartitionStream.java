@@ -136,6 +136,7 @@ final class PartitionStream {
         handed = stored;
         check.startFrom(stored.tail());
         names.excuse(stored.fields());
+        names.resume(stored.optional());
         seek.accept(stored.next());
         return true;
     }
@@ -255,7 +256,9 @@ final class PartitionStream {
             AtomicBoolean flag = broken;
             boolean misnamed = names.takeRefused();
             CompletableFuture<Long> sent = producer.send(
-                    events.batch(), to, after.with(progress.history()).toStreamState());
+                    events.batch(),
+                    to,
+                    after.with(progress.history()).with(names.state()).toStreamState());
             handed = after;
             sentBytes += events.batch().sizeBytes();
             progress.onHanded(to, System.nanoTime());

@@ -20,7 +20,7 @@ import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Rewrites the times in a JSON value into their fields' units, before the value is read like any other. The types come from a
+ * Rewrites the times in a JSON value into their fields' units, and its decimals into numbers, before the value is read like any other. The types come from a
  * registry's schema, or from the member "schema" that Kafka Connect writes beside each "payload". One thread.
  */
 public final class JsonTimes {
@@ -39,7 +39,7 @@ public final class JsonTimes {
     // The schema that was last found in a value. The next value most likely has the same one.
     private String lastPath = "";
     private byte[] lastSchema = new byte[0];
-    private Map<String, TimeType.Conversion> lastTimes = Map.of();
+    private Map<String, JsonMeaning> lastTimes = Map.of();
 
     public JsonTimes(RecordFormat format) {
         this.format = format;
@@ -57,7 +57,7 @@ public final class JsonTimes {
      * @param registered the times that a registry's schema names, by path
      * @return the value with its times converted
      */
-    public ByteBuffer convert(ByteBuffer json, Map<String, TimeType.Conversion> registered) {
+    public ByteBuffer convert(ByteBuffer json, Map<String, JsonMeaning> registered) {
         if (registered.isEmpty() && schemaPaths.isEmpty()) return json;
         int from = json.arrayOffset() + json.position();
         var value = new Value(json.array(), from, from + json.remaining());
@@ -69,7 +69,7 @@ public final class JsonTimes {
             for (JsonToken start = isArray ? schemas.nextToken() : schemas.currentToken();
                     start == JsonToken.START_OBJECT;
                     start = isArray ? schemas.nextToken() : null) {
-                Map<String, TimeType.Conversion> times = new HashMap<>(registered);
+                Map<String, JsonMeaning> times = new HashMap<>(registered);
                 if (schemaPaths.isEmpty()) schemas.skipChildren();
                 else findSchemas(schemas, "", value, times);
                 if (!isArray && times.isEmpty()) break;
@@ -83,7 +83,7 @@ public final class JsonTimes {
         return value.rewritten().map(ByteBuffer::wrap).orElse(json);
     }
 
-    private void findSchemas(JsonParser in, String prefix, Value value, Map<String, TimeType.Conversion> times) {
+    private void findSchemas(JsonParser in, String prefix, Value value, Map<String, JsonMeaning> times) {
         for (String name; (name = in.nextName()) != null; ) {
             String path = prefix + name;
             if (in.nextToken() != JsonToken.START_OBJECT) in.skipChildren();
@@ -96,7 +96,7 @@ public final class JsonTimes {
         }
     }
 
-    private Map<String, TimeType.Conversion> timesOf(String path, byte[] bytes, int from, int to) {
+    private Map<String, JsonMeaning> timesOf(String path, byte[] bytes, int from, int to) {
         if (!path.equals(lastPath) || !Arrays.equals(lastSchema, 0, lastSchema.length, bytes, from, to)) {
             lastTimes = JsonSchemas.inConnect(JSON.readTree(bytes, from, to - from), path, format);
             lastPath = path;
@@ -105,19 +105,15 @@ public final class JsonTimes {
         return lastTimes;
     }
 
-    private void rewrite(JsonParser in, String prefix, Value value, Map<String, TimeType.Conversion> times) {
+    private void rewrite(JsonParser in, String prefix, Value value, Map<String, JsonMeaning> times) {
         for (String name; (name = in.nextName()) != null; ) {
             String path = prefix + name;
             JsonToken token = in.nextToken();
-            TimeType.Conversion time = times.get(path);
+            JsonMeaning meaning = times.get(path);
             if (token == JsonToken.START_OBJECT && !paths.fieldsUnder(path).isEmpty())
                 rewrite(in, path + ".", value, times);
-            else if (time == null || token.isStructStart()) in.skipChildren();
-            else if (token == JsonToken.VALUE_NUMBER_INT && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER)
-                value.replaceToken(in, time.ofCount(in.getLongValue()));
-            else if (token.isNumeric()) value.replaceToken(in, time.ofReal(in.getDoubleValue()));
-            else if (token == JsonToken.VALUE_STRING && time.parsesText())
-                value.replaceToken(in, time.ofText(in.getString()));
+            else if (meaning == null || token.isStructStart()) in.skipChildren();
+            else if (token != JsonToken.VALUE_NULL) meaning.rewrite(in).ifPresent(json -> value.replaceToken(in, json));
         }
     }
 
@@ -149,9 +145,9 @@ public final class JsonTimes {
         }
 
         /** The token must have been read to its end. */
-        void replaceToken(JsonParser in, long number) {
+        void replaceToken(JsonParser in, String json) {
             copy.write(bytes, copied, tokenStart(in) - copied);
-            copy.writeBytes(Long.toString(number).getBytes(US_ASCII));
+            copy.writeBytes(json.getBytes(US_ASCII));
             copied = from + (int) in.currentLocation().getByteOffset();
         }
 

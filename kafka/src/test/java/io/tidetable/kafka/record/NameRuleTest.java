@@ -15,11 +15,14 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.names.FormerName;
 import io.tidetable.wire.names.SourceNames;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -75,6 +78,92 @@ class NameRuleTest {
         catalog = DeclaredNames.noted(catalog, "events", new SourceNames(List.of(), List.of("price")));
         assertApplied("id reason");
         assertLetters("key price");
+    }
+
+    @Test
+    void anOptionalFieldThatIsSpeltAnewIsALetterAtOnce() {
+        catalog = declared("id tip_cents");
+        settings = List.of("missing=tip_cents");
+        assertLetters("id tipCents", "id TIP-CENTS");
+        assertThat(causeOf(json("id tipCents")))
+                .contains("--drop field:events.NAME")
+                .doesNotContain("missing=");
+        assertApplied("id", "id locale", "id tip_cents tipCents");
+    }
+
+    @Test
+    void anOptionalFieldThatGivesWayToANewNameMakesLettersAlsoForTheNextReader() {
+        catalog = RevisedRules.under(Format.CURRENT, catalog);
+        settings = List.of("missing=price");
+        var rule = new NameRule(settings());
+        assertThat(lettersAmong(rule, 100, "id price locale", "id locale")).isZero();
+        assertThat(lettersAmong(rule, OptionalFields.LEAST_GAP, "id cost locale", "id cost locale"))
+                .isGreaterThanOrEqualTo(OptionalFields.LEAST_GAP);
+
+        var next = new NameRule(settings());
+        next.resume(rule.state());
+        assertThat(lettersAmong(next, 10, "id cost")).isEqualTo(10);
+        assertThat(lettersAmong(next, 10, "id locale")).isZero();
+    }
+
+    @Test
+    void newNamesAndOtherKindsOfRecordAreOrdinaryWhileAnOptionalFieldStillComes() {
+        settings = List.of("missing=price");
+        var rule = new NameRule(settings());
+        assertThat(lettersAmong(rule, 500, "id reason")).isZero();
+        assertThat(lettersAmong(rule, 500, "id price", "id", "id reason")).isZero();
+        assertThat(lettersAmong(rule, 500, "id locale", "id price locale", "id voucher"))
+                .isZero();
+        assertThat(lettersAmong(rule, 5000, "id reason locale")).isZero();
+    }
+
+    /** The README lists this. The first records after such a rename look like those of a new kind of event. */
+    @Test
+    void expectedToFailNoRecordIsAppliedAfterAnOptionalFieldGetsAnUnrelatedName() {
+        settings = List.of("missing=price");
+        var rule = new NameRule(settings());
+        assertThat(lettersAmong(rule, 100, "id price")).isZero();
+        long letters = lettersAmong(rule, 10, "id cost");
+        assertThatThrownBy(() -> assertThat(letters).isEqualTo(10)).isInstanceOf(AssertionError.class);
+    }
+
+    private long lettersAmong(NameRule rule, int turns, String... records) {
+        var decoder = decoder();
+        return Collections.nCopies(turns, List.of(records)).stream()
+                .flatMap(List::stream)
+                .filter(names -> !decoder.add(record(json(names)), rule))
+                .count();
+    }
+
+    @Test
+    void aFormerNameThatSaysTimeGoesOnTakingTimes() {
+        catalog = declared("-expires_at ban_until", new FormerName("expires_at", RENAMED, "ban_until"));
+        assertThat(valuesOf("{\"expires_at\": \"1970-01-01T00:00:07Z\"}")).containsExactly(7000L, 0L);
+    }
+
+    @Test
+    void aFieldsOwnNameCountsEvenIfItsValueIsZeroAndFormerNamesMustAgree() {
+        catalog = declared(
+                "-cents -amount total",
+                new FormerName("cents", RENAMED, "amount"),
+                new FormerName("amount", RENAMED, "total"));
+        assertThat(valuesOf("{\"cents\": 999, \"total\": 0}")).containsExactly(0L, 0L, 0L);
+        assertThat(valuesOf("{\"cents\": 999, \"total\": null}")).containsExactly(999L, 0L, 0L);
+        assertThat(valuesOf("{\"cents\": 5, \"amount\": 5}")).containsExactly(5L, 5L, 0L);
+        assertThat(causeOf("{\"cents\": 999, \"amount\": 0}")).contains("different values");
+    }
+
+    @Test
+    void connectsDecimalsAreDecoded() {
+        settings = List.of("envelope=payload");
+        String value = """
+                {"schema": {"fields": [{"field": "price", "name": "org.apache.kafka.connect.data.Decimal",
+                  "parameters": {"scale": "%s"}}]}, "payload": {"price": %s}}""";
+        assertThat(valuesOf(value.formatted(0, "\"1234\""))).containsExactly(0L, -2_658_824L);
+        assertThat(valuesOf(value.formatted(1, "\"A1I=\""))).containsExactly(0L, 85L);
+        assertThat(valuesOf(value.formatted(2, 85))).containsExactly(0L, 85L);
+        assertThat(causeOf(value.formatted(2, "\"1234\""))).contains("-26588.24");
+        assertThat(causeOf(value.formatted(2, "\"8.5\""))).contains("base 64");
     }
 
     @Test

@@ -130,7 +130,7 @@ class RecordDecoderTest {
     @Test
     void aResendDoesNotApplyARecordThatSpellsAFieldInAnotherWay() {
         useAsDeployed(new Catalog(2, List.of(), List.of(new Catalog.Source("events", List.of(NUMBER, TEXT), true))));
-        assertThat(letter("{\"X\": 5}").cause()).contains("missing=x");
+        assertThat(letter("{\"X\": 5}").cause()).contains(NameRule.MISNAMED, "[x, y]", "[X]");
     }
 
     private void useAsDeployed(Catalog catalog) {

@@ -10,6 +10,8 @@ import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;
+import io.tidetable.kafka.time.JsonMeaning;
+import io.tidetable.kafka.time.JsonSchemas;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.JobSpec;
@@ -22,9 +24,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A source has gained the field amount in place of price.net.cents, so it reads nothing under price. */
 class NestedRenameTest {
@@ -102,13 +106,17 @@ class NestedRenameTest {
     }
 
     private boolean takes(RegistryValues.ValueReader reader, Event event, int... value) throws IOException {
+        read(reader, event, value);
+        return takes(event);
+    }
+
+    private void read(RegistryValues.ValueReader reader, Event event, int... value) throws IOException {
         byte[] bytes = new byte[value.length];
         for (int i = 0; i < bytes.length; i++) bytes[i] = (byte) value[i];
         batch.discardEvent();
         event.begin();
         reader.read(bytes, 0, bytes.length);
         event.end();
-        return takes(event);
     }
 
     @Test
@@ -140,6 +148,71 @@ class NestedRenameTest {
         new ProtobufReader(types, protobuf).read(new byte[] {0, 10, 2, 8, 1, 18, 2, 8, 5}, 0, 9);
         assertThat(takes(protobuf)).isTrue();
         assertThat(takeValues()).containsExactly(0L, 5L, 1L, 0L);
+    }
+
+    @Test
+    void aSchemasDefaultNeverBeatsAValueUnderTheFieldsOtherName() throws IOException {
+        settings = source(
+                List.of("qty", "quantity"),
+                Set.of("quantity"),
+                List.of(new FormerName("qty", FormerName.Fate.RENAMED, "quantity")));
+        Event proto = event();
+        var protobuf = new ProtobufReader(new ProtoTypes(List.of(new SchemaText("order", """
+                syntax = "proto2";
+                message Order { optional int64 qty = 1 [default = 2]; optional int64 quantity = 2 [default = 1]; }"""))), proto);
+        assertThat(valuesOf(protobuf, proto, 0, 8, 7)).containsExactly(7L, 0L);
+        assertThat(valuesOf(protobuf, proto, 0, 16, 0)).containsExactly(0L, 0L);
+        assertThat(valuesOf(protobuf, proto, 0)).containsExactly(0L, 1L);
+
+        Event avro = event();
+        var reader = new AvroReader(List.of(new SchemaText("order", """
+                {"type": "record", "name": "Order", "fields": [{"name": "qty", "type": "long"}, {"name": "quantity", "type": "long"}]}""")), avro);
+        assertThat(valuesOf(reader, avro, 14, 0)).containsExactly(7L, 0L);
+    }
+
+    private List<Object> valuesOf(RegistryValues.ValueReader reader, Event event, int... value) throws IOException {
+        batch.clear();
+        assertThat(takes(reader, event, value)).isTrue();
+        return takeValues();
+    }
+
+    @Test
+    void eachBranchOfAnAvroUnionHasOnlyItsOwnNames() throws IOException {
+        String kinds = """
+                {"type": "record", "name": "Order", "fields": [{"name": "amountCents", "type": "long"}]},
+                {"type": "record", "name": "Refund", "fields": [{"name": "cents", "type": "long"}]}""";
+        settings = source(List.of("cents"), Set.of("cents"), List.of());
+        assertThat(List.of(misnamedIn("[" + kinds + "]", 0, 10), misnamedIn("[" + kinds + "]", 2, 10)))
+                .containsExactly(true, false);
+
+        settings = source(List.of("sale.cents"), Set.of("sale.cents"), List.of());
+        String nested = """
+                {"type": "record", "name": "Event", "fields": [{"name": "extra", "type": "long"}, {"name": "sale", "type": ["null", %s]}]}""".formatted(kinds);
+        assertThat(List.of(misnamedIn(nested, 0, 0), misnamedIn(nested, 0, 2, 10), misnamedIn(nested, 0, 4, 10)))
+                .containsExactly(false, true, false);
+    }
+
+    private boolean misnamedIn(String schema, int... value) throws IOException {
+        Event event = event();
+        read(new AvroReader(List.of(new SchemaText("order", schema)), event), event, value);
+        return !new NameRule(settings).misnamed(event.shape).isEmpty();
+    }
+
+    @Test
+    void aJsonUnionWhoseBranchesDisagreeAboutATimeIsALetter() {
+        settings = source(List.of("at"), Set.of("at"), List.of());
+        String micros = "{'type': 'integer', 'title': 'io.debezium.time.MicroTimestamp'}";
+        String union = "{'oneOf': [{'properties': {'at': " + micros + "}}, {'properties': {'at': %s}}]}";
+        for (String same : List.of(micros, "{'oneOf': [{'type': 'null'}, " + micros + "]}", "{'type': 'null'}"))
+            assertThat(meaningOfAt(union.formatted(same))).isInstanceOf(JsonMeaning.Time.class);
+        for (String other : List.of(micros.replace("Micro", ""), "{'type': 'integer'}"))
+            assertThat(meaningOfAt(union.formatted(other))).isInstanceOf(JsonMeaning.Ambiguous.class);
+    }
+
+    private JsonMeaning meaningOfAt(String schema) {
+        return JsonSchemas.inRegistry(
+                        Map.of("", JsonMapper.shared().readTree(schema.replace('\'', '"'))), settings.format())
+                .get("at");
     }
 
     @Test

@@ -23,8 +23,9 @@ class FieldSampleTest {
         assertThat(judge("{\"id\": 1, \"Price\": 2}"))
                 .get()
                 .asString()
-                .contains("[price]", "[Price]", "kafka.events.missing=price");
-        assertThat(judge("{\"ID\": 1, \"Price\": 2}")).get().asString().contains("missing=id,price");
+                .contains("[price]", "[Price]", "--renamed events.NAME=FIELD")
+                .doesNotContain("missing=");
+        assertThat(judge("{\"key\": 1, \"cost\": 2}")).get().asString().contains("missing=id,price");
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tidetable.kafka.log.LogCheck.Verdict;
 import io.tidetable.kafka.log.Position;
 import io.tidetable.kafka.log.ReadTail;
 import io.tidetable.kafka.log.RecordFingerprint;
+import io.tidetable.kafka.record.OptionalFields;
 import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;
@@ -184,7 +185,14 @@ class LogCheckTest {
         ReadTail tail = state.tail().with(manyKeys(CREATE_TIME));
         var fields = new FieldHistory(1, Collections.nCopies(150, 7), 0, List.of());
         StreamState stored = new PartitionState(
-                        "id", state.next(), false, tail, state.history(), state.backfill(), fields)
+                        "id",
+                        state.next(),
+                        false,
+                        tail,
+                        state.history(),
+                        state.backfill(),
+                        fields,
+                        OptionalFields.State.NONE)
                 .toStreamState();
 
         assertThat(stored.bytes()).hasSizeLessThanOrEqualTo(StreamState.MAX_BYTES);

@@ -311,10 +311,10 @@ class KafkaSourceTest extends KafkaFixture {
     @Test
     void aDeployIsRefusedForAMisnamedFieldUnlessThatIsMissingOnPurpose() throws Exception {
         broker.createTopic(topic, 2);
-        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watched")))
                 .get();
 
-        assertThatThrownBy(this::deploy).hasMessageContainingAll("[extra, watchMs]", "kafka.events.missing=watch_ms");
+        assertThatThrownBy(this::deploy).hasMessageContainingAll("[extra, watched]", "kafka.events.missing=watch_ms");
         assertThat(client.session().get("viewers", topic + "-0").row()).isNull();
         deploy("missing", "watch_ms");
         soon().until(() -> client.session().get("viewers", topic + "-0").row() != null);
@@ -335,18 +335,18 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    void aFieldThatIsSpeltAnewIsNotAppliedAsItsDefaultAndIsNamedInStatusAndMetrics() throws Exception {
+    void aFieldThatIsRenamedIsNotAppliedAsItsDefaultAndIsNamedInStatusAndMetrics() throws Exception {
         broker.createTopic(topic, 1);
         deploy();
         send(0, 1, 3);
-        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watchMs")))
+        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watched")))
                 .get();
         awaitProblem("offset 3: the record seems misnamed: it lacks the fields [watch_ms]");
         assertThat(client.status().join().healthy()).isFalse();
         awaitEvents(0, LongStream.rangeClosed(1, 3));
 
         deploy("missing", "watch_ms");
-        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watchMs")))
+        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watched")))
                 .get();
         awaitEvents(0, LongStream.rangeClosed(0, 3));
         awaitProblem("offset 3: the record seems misnamed");
@@ -355,7 +355,7 @@ class KafkaSourceTest extends KafkaFixture {
         soon().until(() -> client.status().join().healthy());
         soon().untilAsserted(() -> assertThat(metrics())
                 .contains(
-                        "tidetable_kafka_unread_field{field=\"watchMs\",source=\"events\",topic=\"" + topic + "\"} 1.0",
+                        "tidetable_kafka_unread_field{field=\"watched\",source=\"events\",topic=\"" + topic + "\"} 1.0",
                         "tidetable_kafka_absent_field{field=\"watch_ms\",source=\"events\",topic=\"" + topic
                                 + "\"} 1.0"));
     }

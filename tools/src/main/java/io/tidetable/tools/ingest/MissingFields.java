@@ -6,6 +6,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.UnfitInputException;
 import io.tidetable.tools.text.Printable;
+import io.tidetable.wire.names.FieldNames;
 import io.tidetable.wire.names.SourceNames;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,15 +45,16 @@ public final class MissingFields {
             throws IOException {
         onPurpose.forEach(schema::field);
         SourceNames declared = schema.dropped().declared();
+        List<String> unknown = remarks.unknownNames().stream()
+                .filter(name -> !declared.ignores(name))
+                .toList();
+        List<String> spellings = unknown.stream().map(FieldNames::letters).toList();
         List<String> missing = IntStream.range(0, schema.fields().size())
                 .filter(field -> !schema.underAnyName(field, named::get))
                 .mapToObj(field -> schema.fields().get(field).name())
                 .filter(field -> !dropped.contains(field)
                         && !onPurpose.contains(field)
-                        && !declared.optional().contains(field))
-                .toList();
-        List<String> unknown = remarks.unknownNames().stream()
-                .filter(name -> !declared.ignores(name))
+                        && (!declared.optional().contains(field) || spellings.contains(FieldNames.letters(field))))
                 .toList();
         if (missing.isEmpty() || unknown.isEmpty()) return;
         throw new UnfitInputException(

@@ -21,7 +21,7 @@ import net.jqwik.api.Provide;
 class CodecTest {
     record Any(Request request, Reply reply, RowUpdate update) {}
 
-    private static final Codec<Any> CODEC = Codec.of(Any.class);
+    private static final Codec<Any> CODEC = Codec.of(Any.class, Format.CURRENT);
 
     @Provide
     Arbitrary<Any> messages() {

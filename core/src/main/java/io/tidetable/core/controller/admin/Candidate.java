@@ -7,6 +7,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.catalog.FieldAnswers;
+import io.tidetable.wire.catalog.RenamedUnits;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.List;
@@ -40,6 +41,7 @@ public record Candidate(NextVersion.Kind kind, JobSpec job, Optional<Supplier<Ca
                                 : engine.describe(job, answered.orElse(null)));
                 Optional<String> misfit = FieldAnswers.misfit(catalog, dropped);
                 if (misfit.isPresent()) throw new IllegalArgumentException(misfit.get());
+                if (kind == NextVersion.Kind.DEPLOY) RenamedUnits.check(before.orElseThrow(), job, catalog);
                 var next = new NextVersion(kind, job, catalog, before, dropped);
                 next.checkAgainst(context.ports().sources());
                 return () -> described.accept(next);

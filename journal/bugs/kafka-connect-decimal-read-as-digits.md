@@ -1,0 +1,11 @@
+# Kafka Connect's decimals were read as their base 64 text
+
+Found by a model testing Kafka sources.
+
+**Shows:** -26588.24 is `"1234"` in base 64, and was stored as 1234. Most other amounts became dead letters.
+
+**Cause:** only the time types were taken from a JSON value's schema.
+
+**Fix:** `JsonMeaning` also knows Connect's `Decimal`, and rewrites it as a number with the schema's scale. A string field gets the number's text, and a bytes field the value as it is. Without a schema nothing says that the text is a decimal.
+
+**Test:** `NameRuleTest.connectsDecimalsAreDecoded`.

@@ -1,0 +1,88 @@
+package io.tidetable.kafka.record;
+
+import io.tidetable.kafka.common.RecordShape;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the optional fields that a partition's producers seem to have renamed: the field has stopped coming for far longer than ever
+ * before, and the records have a name that was never seen while the field still came. One thread.
+ */
+public final class OptionalFields {
+    /**
+     * What the partition's next reader needs to judge as this one does.
+     *
+     * @param names a hash of each unknown name, in the order in which they first came
+     */
+    public record State(List<Integer> names, List<Arrivals> fields) {
+        public static final State NONE = new State(List.of(), List.of());
+    }
+
+    /**
+     * Of a field that has come at least once.
+     *
+     * @param knownNames how many of the names had been seen when the field last came
+     * @param gap the records since then
+     */
+    public record Arrivals(int field, int knownNames, long gap, long longestGap) {
+        private boolean isOverdue() {
+            return gap > Math.max(LEAST_GAP, LONGER_BY * longestGap);
+        }
+    }
+
+    static final int LEAST_GAP = 50;
+    private static final int LONGER_BY = 10;
+    private static final int MAX_NAMES = 128;
+
+    private final BitSet optional;
+
+    /** The place of each hash among the names. */
+    private final Map<Integer, Integer> places = new LinkedHashMap<>();
+
+    private final Map<Integer, Arrivals> arrivals = new LinkedHashMap<>();
+
+    OptionalFields(BitSet optional) {
+        this.optional = optional;
+    }
+
+    boolean isEmpty() {
+        return optional.isEmpty();
+    }
+
+    void resume(State state) {
+        places.clear();
+        arrivals.clear();
+        for (int hash : state.names) places.put(hash, places.size());
+        for (Arrivals field : state.fields) if (optional.get(field.field)) arrivals.put(field.field, field);
+    }
+
+    State state() {
+        return new State(List.copyOf(places.keySet()), List.copyOf(arrivals.values()));
+    }
+
+    /** Counts the partition's next record, and returns the fields that it may have under one of those unknown names. */
+    BitSet renamedIn(RecordShape shape, List<String> unknown) {
+        int newestName = -1;
+        for (String name : unknown) {
+            int hash = (name.hashCode() * 0x9E3779B1) >>> 12;
+            if (places.size() < MAX_NAMES) places.putIfAbsent(hash, places.size());
+            newestName = Math.max(newestName, places.getOrDefault(hash, -1));
+        }
+        BitSet renamed = new BitSet();
+        for (int field = optional.nextSetBit(0); field >= 0; field = optional.nextSetBit(field + 1)) {
+            Arrivals last = arrivals.get(field);
+            if (!shape.lacking().get(field))
+                arrivals.put(
+                        field,
+                        new Arrivals(field, places.size(), 0, last == null ? 0 : Math.max(last.gap, last.longestGap)));
+            else if (last != null) {
+                var now = new Arrivals(field, last.knownNames, last.gap + 1, last.longestGap);
+                arrivals.put(field, now);
+                renamed.set(field, now.isOverdue() && newestName >= now.knownNames);
+            }
+        }
+        return renamed;
+    }
+}
