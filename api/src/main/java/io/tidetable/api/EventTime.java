@@ -33,7 +33,8 @@ import java.time.Duration;
  *
  * <p>A Kafka event that is dated more than the lateness after its record's timestamp is ignored. If a partition gives
  * hardly any other dates, their timestamps count in their place, once those have reached the first such date or have
- * gone on for 14 minutes. That wait starts anew after a deploy, or when another node takes the partition. If producers
+ * gone on for 14 minutes. Until then the clock waits for the partition, unless its dates lie over 14 minutes ahead of all
+ * others. That wait starts anew after a deploy, or when another node takes the partition. If producers
  * set the timestamps too early, the clock trails by as much. A timestamp before 2016 counts as none.
  *
  * <p><b>Leaps.</b> A batch is refused if it ends in a minority of events that are over a day newer than the rest,

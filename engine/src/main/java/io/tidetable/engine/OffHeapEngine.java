@@ -27,10 +27,12 @@ import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.spill.SpillSizes;
 import io.tidetable.engine.store.BatchRead;
 import io.tidetable.engine.store.Store;
+import io.tidetable.engine.time.AddedClocks;
 import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +106,12 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     }
 
     private static Catalog catalogOf(Definition definition, @Nullable Catalog previous) {
-        return DeclaredFill.withReaches(definition, DeclaredOrder.deploy(definition, previous))
+        Catalog catalog = DeclaredFill.withReaches(definition, DeclaredOrder.deploy(definition, previous))
                 .withDuties(Duties.of(definition));
+        return RevisedRules.holdIn(catalog)
+                        && !catalog.declarations().waitingOrder().isEmpty()
+                ? AddedClocks.noted(catalog, Planner.plan(definition, catalog))
+                : catalog;
     }
 
     @Override

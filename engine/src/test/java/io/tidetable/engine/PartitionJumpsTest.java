@@ -536,6 +536,16 @@ class PartitionJumpsTest {
     }
 
     @Test
+    void butOneWhoseTimestampsAreTooEarlyIsWaitedFor() {
+        for (long at = NOON; at < NOON + 3 * MINUTE; at += 1000) {
+            readStamped(at - 10 * MINUTE, at - MINUTE);
+            read("right", at).commit();
+            assertThat(watermarkAfter(0)).isLessThanOrEqualTo(at - MINUTE - LATENESS);
+        }
+        assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
+    }
+
+    @Test
     void anArraysEventsShareItsTimestamp() {
         readStamped(NOON, NOON).commit();
         byte[] array = KafkaEntry.BUNDLE.of(

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,6 +44,10 @@ final class Partitions {
     private long offset;
     private long epoch;
     private long timeMillis;
+    private int version;
+
+    /** The last epoch's time, for a deploy's first epoch, which starts the clocks that the deploy has added. */
+    private OptionalLong parentMillis = OptionalLong.empty();
 
     Partitions(Engine engine) {
         this.engine = engine;
@@ -66,6 +71,10 @@ final class Partitions {
     }
 
     void runAndReplay(Program program, Catalog catalog, long timeMillis) {
+        boolean mayStartClocks = catalog.version() != version
+                && !catalog.declarations().awaitedClocks().isEmpty();
+        parentMillis = mayStartClocks ? OptionalLong.of(this.timeMillis) : OptionalLong.empty();
+        version = catalog.version();
         this.timeMillis = timeMillis;
         epoch++;
         // As in a cluster, the feeds of copies come first (R4).
@@ -123,6 +132,7 @@ final class Partitions {
 
     private List<EpochRun.Outcome> run(Program program, List<Program.Task> partitions, List<byte[]> blocks) {
         EpochRun run = program.begin(epoch, timeMillis, partitions, ONE_NODE, new ThisThread());
+        parentMillis.ifPresent(run::succeed);
         for (int round = 0; round < program.rounds(); round++) {
             List<byte[]> input = List.copyOf(blocks);
             blocks.clear();

@@ -275,6 +275,65 @@ class JoinsTest {
     }
 
     @Test
+    void aFullKeyStillPairsItsKeptRecordsWithAPartnerThatNeedNotBeKept() {
+        try (var job = new JobTester(job(MINUTE, true))) {
+            for (int n = 0; n < 500; n++) send(job, "lefts", "busy", n, "x".repeat(1000));
+            int kept = 500 - pass(job, 1000).deadLetters().size();
+            pass(send(job, "rights", "busy", 2000, "y".repeat(1024)), 100_000);
+            assertThat(pairs(job)).hasSize(kept).allMatch(pair -> pair.endsWith("y"));
+        }
+    }
+
+    @Test
+    void aPartnerThatAFullKeyTurnsAwayIsNeverDenied() {
+        try (var job = new JobTester(job(Within.of(ofSeconds(60)), true))) {
+            for (int n = 0; n < 500; n++) send(job, "lefts", "busy", n, "x".repeat(1000));
+            for (int n = 0; n < 5; n++) send(job, "rights", "busy", 30_000 + n, "y".repeat(1024));
+            pass(pass(job, 30_100), 70_000);
+            send(send(job, "lefts", "busy", 90_004, "near"), "lefts", "busy", 90_005, "far");
+            assertThat(pairs(pass(job, 200_000))).containsExactly("far+-");
+            assertThat(job.deadLetters())
+                    .filteredOn(letter -> letter.getString("stage").equals("met_right"))
+                    .hasSize(5);
+            assertThat(job.rows("met")).doesNotContainKey("busy");
+        }
+    }
+
+    private static Job readingBoth() {
+        return job(MINUTE, true, source -> {
+            StringField note = source.string("note");
+            source.string("remark");
+            return note;
+        });
+    }
+
+    private static Job replacing() {
+        return job(MINUTE, true, source -> source.replaces(source.string("remark"), "note"));
+    }
+
+    @Test
+    void aKeptOrWaitingRecordNeverGetsTheDefaultInPlaceOfAReplacedValue() {
+        try (var job = new JobTester(readingBoth())) {
+            pass(send(job, "lefts", "kept", 0, "old"), 10);
+            send(job, "lefts", "waits", 25, "old").deploy(replacing(), Map.of());
+            pass(send(job, "rights", "kept", 30, "x"), 100_000);
+            assertThat(pairs(job)).isEmpty();
+            assertThat(job.deadLetters())
+                    .allMatch(letter -> letter.getString("cause").contains("a value in 'note' and none in 'remark'"))
+                    .extracting(letter -> letter.getString("stage"))
+                    .containsExactlyInAnyOrder("met_left", "met_right");
+        }
+    }
+
+    @Test
+    void butANewRecordMayGiveTheDefaultBesideAReplacedValue() {
+        try (var job = new JobTester(readingBoth())) {
+            job.deploy(replacing(), Map.of()).send("lefts", Map.of("id", "a", "at", NOON, "note", "old", "remark", ""));
+            assertThat(pairs(pass(send(job, "rights", "a", 30, "x"), 40))).containsExactly("+x");
+        }
+    }
+
+    @Test
     void aRowThatAClientHasWrittenOverMakesDeadLetters() {
         try (var job = new JobTester(job(MINUTE, false))) {
             pass(send(job, "lefts", "a", 0, "a"), 10);

@@ -3,6 +3,7 @@ package io.tidetable.wire;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.names.AwaitedClock;
 import io.tidetable.wire.names.Derivations;
 import io.tidetable.wire.names.SourceNames;
 import io.tidetable.wire.names.WindowField;
@@ -33,6 +34,7 @@ import java.util.TreeSet;
  * @param joinTables the tables in which a join of any job has kept its records
  * @param windowFields by table: the fields that a window of any job has written
  * @param revisedRules whether the built-in folds follow the {@link io.tidetable.wire.upgrade.RevisedRules}
+ * @param awaitedClocks by table in event time. Only the revised rules record them.
  */
 public record Declarations(
         List<String> order,
@@ -50,7 +52,8 @@ public record Declarations(
         @Since(Format.V8) List<String> joinTables,
         @Since(Format.V8) Map<String, List<WindowField>> windowFields,
         @Since(Format.V8) Derivations derivations,
-        @Since(Format.V9) boolean revisedRules) {
+        @Since(Format.V9) boolean revisedRules,
+        @Since(Format.V9) Map<String, List<AwaitedClock>> awaitedClocks) {
     public static final Declarations NONE = new Declarations(
             List.of(),
             0,
@@ -67,13 +70,15 @@ public record Declarations(
             List.of(),
             Map.of(),
             Derivations.NONE,
-            false);
+            false,
+            Map.of());
 
-    /** A backup has these as JSON, and one of a release up to 0.8.0 lacks these members. */
+    /** A backup has these as JSON, and one of an earlier release lacks these members. */
     public Declarations {
         sourceNames = Objects.requireNonNullElse(sourceNames, Map.of());
         joinTables = Objects.requireNonNullElse(joinTables, List.of());
         windowFields = Objects.requireNonNullElse(windowFields, Map.of());
+        awaitedClocks = Objects.requireNonNullElse(awaitedClocks, Map.of());
         derivations = Objects.requireNonNullElse(derivations, Derivations.NONE);
     }
 
@@ -95,6 +100,7 @@ public record Declarations(
         public final Map<String, SourceNames> sourceNames;
         public final Set<String> joinTables;
         public final Map<String, List<WindowField>> windowFields;
+        public final Map<String, List<AwaitedClock>> awaitedClocks;
 
         Draft(Declarations from) {
             order = from.order;
@@ -113,6 +119,7 @@ public record Declarations(
             sourceNames = new TreeMap<>(from.sourceNames);
             joinTables = new TreeSet<>(from.joinTables);
             windowFields = new TreeMap<>(from.windowFields);
+            awaitedClocks = new TreeMap<>(from.awaitedClocks);
         }
 
         Declarations finish() {
@@ -132,7 +139,8 @@ public record Declarations(
                     List.copyOf(joinTables),
                     windowFields,
                     derivations,
-                    revisedRules);
+                    revisedRules,
+                    awaitedClocks);
         }
     }
 }

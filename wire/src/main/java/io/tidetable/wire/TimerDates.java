@@ -101,14 +101,19 @@ public record TimerDates(Kind kind, Map<String, Long> byTimer, long allMillis, l
     }
 
     /**
-     * A deploy's catalog as it takes effect, with its {@code WatchDates} and those of its histories too.
+     * A deploy's catalog as it takes effect, with its {@code WatchDates} and those of its histories and clocks too.
      *
      * @param timeMillis the batch time of the last epoch that committed before it
      */
     public static Catalog dated(Catalog undated, long timeMillis) {
         DeployTimes times = undated.times();
         Catalog catalog = undated.withTimes(times.withWatches(dated(times.watches(), timeMillis)))
-                .declaring(draft -> draft.derivations = draft.derivations.dated(timeMillis));
+                .declaring(draft -> {
+                    draft.derivations = draft.derivations.dated(timeMillis);
+                    draft.awaitedClocks.replaceAll((table, clocks) -> clocks.stream()
+                            .map(clock -> clock.dated(timeMillis))
+                            .toList());
+                });
         if (!areIn(catalog)) return catalog;
         TimerDates before = in(catalog);
         long all = before.allMillis == UNDATED ? timeMillis : before.allMillis;

@@ -41,7 +41,7 @@ final class DeclaredJoin {
         output = left.flow
                 .fold(name + "_left", table, emits, folds::takeLeft)
                 .union(
-                        right.flow.fold(name + "_right", table, emits, folds::takeRight),
+                        right.flow.fold(name + "_right", table, emits, folds.new TakeRight()),
                         folds.expires.onFire(name + "_expire", emits, folds::expire));
         job.timing.joins.add(this);
     }
@@ -65,7 +65,7 @@ final class DeclaredJoin {
                 .sum();
     }
 
-    void place(Planner planner) {
-        folds.place(planner.shape(left.schema), planner.shape(right.schema));
+    void place(Planner planner, boolean revisedRules) {
+        folds.place(planner.shape(left.schema), planner.shape(right.schema), revisedRules);
     }
 }

@@ -18,6 +18,7 @@ import io.tidetable.wire.catalog.FieldChanges;
 import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.WindowField;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -192,7 +193,12 @@ final class DeclaredTiming {
 
     /** @param firstReportStage the id from which the stages of the clocks' reports will lie, clock by clock */
     Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches, int firstReportStage) {
-        joins.forEach(join -> join.place(planner));
+        boolean revised = RevisedRules.holdIn(catalog);
+        joins.forEach(join -> join.place(planner, revised));
+        if (revised) {
+            clocks.forEach(clock -> clock.watermark.revise());
+            sequences.forEach(sequence -> sequence.held.revise());
+        }
         List<Timing.Timer> planned = new ArrayList<>();
         for (DeclaredTimer timer : timers)
             planned.add(new Timing.Timer(
@@ -210,7 +216,8 @@ final class DeclaredTiming {
                     clock.source.name,
                     catalog.sourceIndex(clock.source.name),
                     planner.stageId(clock.stage),
-                    firstReportStage + plannedClocks.size() * SourceWatermark.Report.values().length));
+                    firstReportStage + plannedClocks.size() * SourceWatermark.Report.values().length,
+                    additionsOf(clock.source.name, catalog)));
         int firstRetryStage = firstReportStage + plannedClocks.size() * SourceWatermark.Report.values().length;
         List<Timing.Retry> retries = new ArrayList<>();
         for (Timing.Timer timer : planned.stream()
@@ -253,6 +260,25 @@ final class DeclaredTiming {
 
     private static long unnamedDate(DeclaredTimer timer, Catalog catalog) {
         return timer.inEventTime ? TimerDates.ofEventTimers(catalog) : TimerDates.ofAll(catalog);
+    }
+
+    private static List<Timing.Addition> additionsOf(String source, Catalog catalog) {
+        return catalog.declarations().awaitedClocks().values().stream()
+                .flatMap(List::stream)
+                .filter(clock -> clock.source().equals(source))
+                .map(clock -> new Timing.Addition(
+                        clock.sinceMillis(),
+                        clock.earlier().stream()
+                                .map(earlier -> catalog.tableIndex(earlier + "_time"))
+                                .filter(table -> table >= 0)
+                                .map(table -> new Timing.TimeField(
+                                        table,
+                                        names(catalog.tables().get(table).fields().stream())
+                                                .indexOf("time")))
+                                .filter(time -> time.field() >= 0)
+                                .toList()))
+                .filter(addition -> !addition.earlier().isEmpty())
+                .toList();
     }
 
     private List<Timing.Dropped> dropped(Catalog catalog) {

@@ -9,6 +9,7 @@ import io.tidetable.api.Tuple;
 import io.tidetable.engine.buffer.EventTimeBufferQueue;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.tuple.ReplacedFields;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.codec.MalformedException;
@@ -53,6 +54,7 @@ public final class EventTimeBuffer {
 
     private final IntegerField time;
     private final BytesField records;
+    private boolean revised;
 
     EventTimeBuffer(DeclaredTable target, String stage, int number, IntegerField time) {
         this.number = number;
@@ -68,12 +70,18 @@ public final class EventTimeBuffer {
         return Math.max(1, earliest);
     }
 
+    /** Makes it follow the revised rules. Call before any fold runs. */
+    void revise() {
+        revised = true;
+    }
+
     void hold(Tuple record, Row row, Context context) {
         long at = record.get(time);
         long clockTime = ((Lateness) context).lateBefore(number);
         if (at < clockTime && !takesLate)
             throw new MalformedException("the record is late: its '%s' is %s, and event time had reached %s"
                     .formatted(time.name(), Instant.ofEpochMilli(at), Instant.ofEpochMilli(clockTime)));
+        if (revised) ReplacedFields.accept((Slots) record);
         Buffer packed = PACKED.get();
         packed.truncate(0);
         ((Slots) record).encode(packed);

@@ -140,6 +140,7 @@ final class RunningEpoch implements EpochRun {
 
     @Override
     public void succeed(long parentMillis) {
+        timers.parentMillis = parentMillis;
         if (!program.plan.rowsMayExpire()) return;
         for (TaskState task : tasks)
             if (!task.updates.isEmpty()) task.updatesMillis = Math.min(parentMillis, task.timeMillis);

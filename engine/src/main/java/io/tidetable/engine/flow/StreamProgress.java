@@ -142,6 +142,11 @@ public final class StreamProgress {
                     EpochRun.StreamHash.of(input.source(), input.stream()), times, timestamps, latenessMillis);
         }
         LongConsumer progress = number -> shuffle.send(stage, fill(report, stream, number));
+        if (own.row().isRevised())
+            standIns.keySet().stream()
+                    .filter(date -> standIns.getOrDefault(date, 1L) == 0)
+                    .min(Long::compare)
+                    .ifPresent(date -> progress.accept(TimeReport.UNCOUNTED.of(date)));
         if (input.kind() == BatchKind.KAFKA_RECORDS && own.row().waits())
             reportRuns(progress, latenessMillis, jumpMillis);
         else

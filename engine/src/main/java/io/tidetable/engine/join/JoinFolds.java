@@ -12,6 +12,7 @@ import io.tidetable.api.Timer;
 import io.tidetable.api.Tuple;
 import io.tidetable.api.Within;
 import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.tuple.ReplacedFields;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
@@ -59,9 +60,41 @@ public final class JoinFolds {
         }
 
         Slots read(RowEditor row, int place, Context context) {
-            return tagging().read(records.entry(row, place), ((Scratch) context).spare(tagging().shape));
+            Slots record = tagging().read(records.entry(row, place), ((Scratch) context).spare(tagging().shape));
+            if (revised) ReplacedFields.check(record);
+            return record;
         }
     }
+
+    /** The fold of the right side. */
+    public final class TakeRight implements KeyedFlow.Fold {
+        @Override
+        public void apply(Tuple record, Row row, Context context) {
+            long time = record.get(right.time);
+            if (revised && time < NOTICES_BELOW) noteTurnedAway(time - Long.MIN_VALUE, (RowEditor) row);
+            else take(right, left, (Slots) record, (RowEditor) row, context);
+        }
+
+        /**
+         * Whether this fold must hear of a record that has become a dead letter instead of being joined. It is a partner all the same,
+         * so no left record that it would have met may be given out as having none.
+         */
+        public boolean wantsNotice() {
+            return revised && emitsUnmatched;
+        }
+
+        public long timeOf(Slots record) {
+            return record.get(right.time);
+        }
+
+        /** Turns a record that has only its key into such a notice. As a record of this stage, it gets into lineage. */
+        public void makeNotice(Slots record, long time) {
+            record.set(right.time, Long.MIN_VALUE + time);
+        }
+    }
+
+    /** No record that waits has a negative time. One that is sent again may have, but none so far back. */
+    private static final long NOTICES_BELOW = Long.MIN_VALUE / 2;
 
     public final Timer expires;
 
@@ -70,6 +103,7 @@ public final class JoinFolds {
     private final Side right;
     private final KeyedFlow.Joiner joiner;
     private final boolean emitsUnmatched;
+    private boolean revised;
 
     public JoinFolds(
             Table table,
@@ -87,17 +121,14 @@ public final class JoinFolds {
     }
 
     /** Call before any fold runs. */
-    public void place(Shape leftInput, Shape rightInput) {
+    public void place(Shape leftInput, Shape rightInput, boolean revisedRules) {
+        revised = revisedRules;
         left.tagging = new Tagging(leftInput);
         right.tagging = new Tagging(rightInput);
     }
 
     public void takeLeft(Tuple record, Row row, Context context) {
         take(left, right, (Slots) record, (RowEditor) row, context);
-    }
-
-    public void takeRight(Tuple record, Row row, Context context) {
-        take(right, left, (Slots) record, (RowEditor) row, context);
     }
 
     @SuppressWarnings("NullAway") // A left join's contract is a null for the missing record.
@@ -122,12 +153,26 @@ public final class JoinFolds {
             if (otherTime > own.lastMatch(time)) break;
             if (time > other.lastMatch(otherTime)) continue;
             matched = true;
+            if (records.isTurnedAway(row, place)) continue;
             Slots partner = other.read(row, place, context);
             if (own == left) emit(record, partner, context);
             else emit(partner, record, context);
             records.markMatched(row, place);
         }
-        records.add(row, own.kept, own.tagging().entry(record, time, matched));
+        byte[] entry = own.tagging().entry(record, time, matched);
+        // The left records of one time go first, so only a letter that is sent again could still meet this one.
+        if (revised && own == right && own.reachMillis == 0 && !records.hasRoom(row, entry)) return;
+        records.add(row, own.kept, entry);
+        setTimer(row);
+    }
+
+    private void noteTurnedAway(long time, RowEditor row) {
+        for (int place = records.oldest(row, left.kept); place != NONE; place = records.next(row, place)) {
+            long leftTime = records.time(row, place);
+            if (leftTime <= right.lastMatch(time) && time <= left.lastMatch(leftTime)) records.markMatched(row, place);
+        }
+        if (right.reachMillis == 0) return;
+        records.addTurnedAway(row, time);
         setTimer(row);
     }
 

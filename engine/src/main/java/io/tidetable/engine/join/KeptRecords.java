@@ -67,11 +67,44 @@ final class KeptRecords {
         return read(row, place, size(row, place));
     }
 
+    boolean isTurnedAway(RowEditor row, int place) {
+        return header(row, place).get(KeptEntry.MATCHED) == KeptEntry.TURNED_AWAY;
+    }
+
+    /** Keeps the time of a right record that has become a dead letter. Of several in a row the last will do, so a full key has room. */
+    void addTurnedAway(RowEditor row, long time) {
+        int newest = Math.toIntExact(row.get(right.newest));
+        if (newest != NONE && isTurnedAway(row, newest)) {
+            byte[] later = ByteBuffer.allocate(Long.BYTES)
+                    .putLong(Math.max(time, time(row, newest)))
+                    .array();
+            Memory.write(later, 0, row.edit(records, newest - 1, later.length, timeOf(later)), later.length);
+            return;
+        }
+        if (row.length(records) + KeptEntry.VALUES > 2 * MOST_BYTES) rewrite(row);
+        append(
+                row,
+                right,
+                ByteBuffer.allocate(KeptEntry.VALUES)
+                        .putLong(0, time)
+                        .putInt(KeptEntry.LENGTH, KeptEntry.VALUES - KeptEntry.NEXT)
+                        .put(KeptEntry.MATCHED, KeptEntry.TURNED_AWAY)
+                        .array());
+    }
+
+    boolean hasRoom(RowEditor row, byte[] entry) {
+        return row.length(records) - row.get(droppedBytes) + entry.length <= MOST_BYTES;
+    }
+
     void add(RowEditor row, Side side, byte[] entry) {
-        if (row.length(records) - row.get(droppedBytes) + entry.length > MOST_BYTES)
+        if (!hasRoom(row, entry))
             throw new MalformedException(
                     "the join keeps up to " + MOST_BYTES
                             + " bytes of records for one key: join by a more specific key, within less time, or map the records to fewer fields first");
+        append(row, side, entry);
+    }
+
+    private void append(RowEditor row, Side side, byte[] entry) {
         int newest = Math.toIntExact(row.get(side.newest));
         boolean inOrder = newest == NONE || time(row, newest) <= timeOf(entry);
         int place = row.length(records) + 1;

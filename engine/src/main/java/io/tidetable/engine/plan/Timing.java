@@ -81,12 +81,23 @@ public record Timing(
      * @param inlet the number of its source
      * @param stage the stage that the catalog knows. It takes the reports in the lineage of 0.6.0 and earlier.
      * @param firstReportStage the first of the stages that take reports now, one for each kind
+     * @param additions the deploys that have added it to running tables
      */
-    public record Clock(SourceWatermark row, String source, int inlet, int stage, int firstReportStage) {
+    public record Clock(
+            SourceWatermark row, String source, int inlet, int stage, int firstReportStage, List<Addition> additions) {
         public int stageOf(SourceWatermark.Report kind) {
             return firstReportStage + kind.ordinal();
         }
     }
+
+    /**
+     * @param sinceMillis the batch time of the last epoch before the deploy
+     * @param earlier where the watermarks lie by which the table had gone until then
+     */
+    public record Addition(long sinceMillis, List<TimeField> earlier) {}
+
+    /** @param field its position in the table */
+    public record TimeField(int table, int field) {}
 
     /**
      * A stage in event time.
@@ -115,6 +126,10 @@ public record Timing(
             List<Integer> feeders,
             List<Integer> upstreamClocks,
             long lagMillis) {
+        public boolean isJoin() {
+            return lagMillis > 0;
+        }
+
         /** The numbers of all clocks that it waits for. */
         public IntStream clocks() {
             return IntStream.concat(

@@ -50,6 +50,9 @@ final class ResentLetters {
     /** The numbers of the sources whose records may be changes, or may have been made from changes. */
     private final BitSet ofChanges = new BitSet();
 
+    /** The numbers of the sources that take a join's records again. Their partners may have gone. */
+    private final BitSet ofJoins = new BitSet();
+
     /** By the number of a timer's source. */
     private final Map<Integer, Timing.Retry> retries = new HashMap<>();
 
@@ -66,6 +69,11 @@ final class ResentLetters {
                 .forEach(source -> ofChanges.set(sources.indexOf(source)));
         for (int source = 0; source < sources.size(); source++)
             if (plan.inlets().get(source).followed()) ofChanges.set(source);
+        for (Timing.Sequence sequence : plan.timing().sequences())
+            if (sequence.isJoin())
+                for (Timing.Waiting waiting : sequence.stages())
+                    ofJoins.set(
+                            sources.indexOf(plan.stages().get(waiting.stage()).retrySource()));
         for (Timing.Retry retry : plan.timing().retries())
             retries.put(sources.indexOf(plan.stages().get(retry.firing()).retrySource()), retry);
     }
@@ -84,6 +92,7 @@ final class ResentLetters {
     private boolean mayUndoNewer(Resent letter, Taker taker) {
         // If a firing left no mark, its row cannot show whether the timer has been set and cleared since.
         return ofChanges.get(taker.source)
+                || ofJoins.get(taker.source)
                 || (retries.containsKey(taker.source) && !FailureMark.wasLeftBy(letter.key()));
     }
 

@@ -45,6 +45,9 @@ public final class EpochTimers {
     /** Set before the first round. */
     public TimeNews news = TimeNews.NONE;
 
+    /** The batch time of the last epoch that committed. Set before the first round. */
+    public long parentMillis = Long.MAX_VALUE;
+
     /** Set in the first round, by the task that has the clocks. */
     public volatile List<EpochRun.StreamHash> ahead = List.of();
 

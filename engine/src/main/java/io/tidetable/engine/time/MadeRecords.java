@@ -1,6 +1,8 @@
 package io.tidetable.engine.time;
 
+import io.tidetable.engine.join.JoinFolds;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.store.RowEditor;
@@ -31,6 +33,12 @@ public final class MadeRecords {
     /** By the id of a timer's stage, that of the stage which marks its failures. */
     private final Map<Integer, Integer> marking = new HashMap<>();
 
+    /** By the id of a join's stage. */
+    private final Map<Integer, Slots> notices = new HashMap<>();
+
+    /** Whether the records that are being folded are made-up ones, and neither marks nor letters that were sent again. */
+    private boolean inTurn;
+
     private long fired;
 
     MadeRecords(Plan plan, Editors editors, Folding folding) {
@@ -52,6 +60,10 @@ public final class MadeRecords {
     /** A live fold has thrown. If it was a timer's, undoing it has set the timer again, which must not fire twice.
      * Returns the id of the stage that will then get a record, and mark the timer as failed. */
     public OptionalInt failed(Plan.Stage stage, Slots record) {
+        if (inTurn && stage.fold() instanceof JoinFolds.TakeRight join && join.wantsNotice()) {
+            turnedAway(stage, record.address(stage.key()), record.length(stage.key()), join.timeOf(record));
+            return OptionalInt.of(stage.id());
+        }
         Integer marker = marking.get(stage.id());
         if (marker == null) return OptionalInt.empty();
         long time = record.number(record.shape().slot(Timing.TIME));
@@ -59,8 +71,21 @@ public final class MadeRecords {
         return OptionalInt.of(marker);
     }
 
+    /** A record whose turn had come has become a dead letter. A join may have to know. */
+    void turnedAway(Plan.Stage stage, long key, int length, long time) {
+        if (!(stage.fold() instanceof JoinFolds.TakeRight join) || !join.wantsNotice()) return;
+        Slots notice = notices.computeIfAbsent(stage.id(), _ -> new Slots(stage.input()))
+                .clear();
+        notice.setRun(stage.key(), Memory.read(key, length), 0, length);
+        join.makeNotice(notice, time);
+        marks.addSmall(stage.id());
+        notice.encode(marks);
+    }
+
     void fold(TaskState task, int round) {
+        inTurn = true;
         if (records.size() > 0) folding.fold(task, round, records);
+        inTurn = false;
         records.truncate(0);
         if (marks.size() > 0) folding.fold(task, round, marks);
         marks.truncate(0);

@@ -13,6 +13,7 @@ import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.task.Firing;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.task.TaskTimers;
+import io.tidetable.engine.tuple.ReplacedFields;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
@@ -200,6 +201,7 @@ final class Sequencer {
     private void add(Line line, long key, int keyLength) {
         Plan.Stage stage = plan.stages().get(line.waiting.stage());
         Slots record = records[stage.id()];
+        long time = line.queue.nextTime();
         Held held = line.queue.take();
         line.folded++;
         long at = packed.fill(held.bytes(), held.from(), held.length());
@@ -207,12 +209,14 @@ final class Sequencer {
             record.decodeChecked(at, at + held.length());
             if (record.length(stage.key()) != keyLength || !Memory.equal(record.address(stage.key()), key, keyLength))
                 throw new MalformedException("the record waited under another key than its own");
+            ReplacedFields.check(record);
             made.add(stage.id(), record);
         } catch (MalformedException e) {
             String cause = DeadLetters.describe(e);
             made.add(
                     Plan.DEAD_LETTER_STAGE,
                     letters.of(cause, stage.name(), stage.retrySource(), held.bytes(), held.from(), held.length()));
+            made.turnedAway(stage, key, keyLength, time);
         }
     }
 }

@@ -13,6 +13,7 @@ import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.task.TaskTimers;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.watermark.SourceWatermark;
+import io.tidetable.engine.watermark.TimeReport;
 import io.tidetable.wire.Partitioning;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class TimerService {
         timers.startRound(round);
 
         if (round == 0) {
+            if (holdsClocks(task)) startAddedClocks(task, timers.epoch.parentMillis);
             long[] before = watermarks(task);
             if (before.length > 0) tellClocks(task, timers.epoch.news.finished(), SourceWatermark.Report.FINISHED);
             if (!timing.paused()) {
@@ -139,12 +141,42 @@ public final class TimerService {
         made.fold(task, 0);
     }
 
-    /** By clock, if the task's partition holds the clocks' rows, which all have one key. Otherwise none. */
-    private long[] watermarks(TaskState task) {
+    /** In the first epoch after their deploy; see {@link AddedClocks}. One may have been added after another, with no epoch between. */
+    private void startAddedClocks(TaskState task, long parentMillis) {
+        for (boolean moved = true; moved; ) {
+            moved = false;
+            for (Timing.Clock clock : timing.clocks())
+                for (Timing.Addition addition : clock.additions())
+                    if (parentMillis <= addition.sinceMillis()) moved |= start(task, clock, addition);
+        }
+    }
+
+    private boolean start(TaskState task, Timing.Clock clock, Timing.Addition addition) {
+        long reached = addition.earlier().stream()
+                .mapToLong(time ->
+                        made.row(task, time.table(), StreamProgress.CLOCK_KEY).integerAt(time.field()))
+                .min()
+                .orElseThrow();
+        long before = clock.row().timeIn(rowOf(clock, task));
+        if (reached <= before) return false;
+        Slots report = new Slots(plan.stages().get(clock.stage()).input());
+        made.add(
+                clock.stageOf(SourceWatermark.Report.PROGRESS),
+                StreamProgress.fill(report, 0, TimeReport.START.of(reached)));
+        made.fold(task, 0);
+        return clock.row().timeIn(rowOf(clock, task)) > before;
+    }
+
+    /** The clocks' rows all have one key. */
+    private boolean holdsClocks(TaskState task) {
         byte[] key = StreamProgress.CLOCK_KEY;
-        if (timing.clocks().isEmpty()
-                || Partitioning.ofHash(Partitioning.hash(key, 0, key.length), partitions) != task.partition.partition())
-            return new long[0];
+        return !timing.clocks().isEmpty()
+                && Partitioning.ofHash(Partitioning.hash(key, 0, key.length), partitions) == task.partition.partition();
+    }
+
+    /** By clock, if the task's partition holds the clocks' rows. Otherwise none. */
+    private long[] watermarks(TaskState task) {
+        if (!holdsClocks(task)) return new long[0];
         return timing.clocks().stream()
                 .mapToLong(clock -> clock.row().timeIn(rowOf(clock, task)))
                 .toArray();

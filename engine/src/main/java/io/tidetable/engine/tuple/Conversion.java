@@ -48,7 +48,7 @@ public final class Conversion {
         } catch (MalformedException _) {
             return false;
         }
-        return losesValue();
+        return ReplacedFields.loseValue(converted);
     }
 
     /**
@@ -59,7 +59,7 @@ public final class Conversion {
     public Slots of(long from, long end) {
         if (mayBeRenamed) throw new MalformedException("fields may have been renamed");
         convert(from, end);
-        if (losesValue()) throw new MalformedException("a field has been replaced");
+        if (ReplacedFields.loseValue(converted)) throw new MalformedException("a field has been replaced");
         return converted;
     }
 
@@ -71,7 +71,7 @@ public final class Conversion {
         for (Rename pair : shape.renamed) {
             int slot = shape.slot(pair.successor());
             // An empty run that was written is marked as owned, and so would not count as a default.
-            if (isDefault(pair.successor())) converted.setNumber(slot, 0);
+            if (ReplacedFields.isDefault(converted, pair.successor())) converted.setNumber(slot, 0);
             Decoding.move(
                     0,
                     0,
@@ -80,20 +80,6 @@ public final class Conversion {
                     slot,
                     Shape.slotBytes(shape.field(pair.successor())));
         }
-    }
-
-    private boolean losesValue() {
-        return converted.shape().replaced.stream()
-                .anyMatch(pair -> !isDefault(pair.dropped()) && isDefault(pair.successor()));
-    }
-
-    private boolean isDefault(int position) {
-        Shape shape = converted.shape();
-        int slot = shape.slot(position);
-        if (!shape.isRun(position)) return converted.number(slot) == 0;
-        return converted.length(slot) == 0
-                || (shape.type(position) == FieldType.FLOATS
-                        && Memory.isZero(converted.address(slot), converted.length(slot)));
     }
 
     private void copy(int from, int to) {

@@ -25,6 +25,10 @@ public final class Shape {
     private final SourceNames names;
     final List<Rename> renamed;
     final List<Rename> replaced;
+
+    /** Those that a job or a deploy has declared. The others were inferred, and a sender may be excused from them. */
+    final List<Rename> declaredReplaced;
+
     private final int mostPackedBytes;
 
     // Made on first use, since most shapes need few of them. A race only makes one twice.
@@ -38,6 +42,9 @@ public final class Shape {
         this.names = names;
         renamed = Rename.renamed(names, fields);
         replaced = Rename.replaced(names, fields);
+        declaredReplaced = replaced.stream()
+                .filter(pair -> names.isReplaced(fields.get(pair.dropped()).name()))
+                .toList();
         this.name = name;
         this.fields = fields.toArray(Catalog.Field[]::new);
         this.ids = ids;

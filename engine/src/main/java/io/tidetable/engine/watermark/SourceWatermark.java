@@ -108,6 +108,7 @@ public final class SourceWatermark {
     private final BytesField streams;
     private final Timer tick;
     private @Nullable Idleness idleness;
+    private boolean revised;
 
     public SourceWatermark(IntegerField eventTime, long latenessMillis, Fields fields) {
         this.eventTime = eventTime;
@@ -129,6 +130,16 @@ public final class SourceWatermark {
     /** Only while the job is being declared. */
     public void advanceWhenIdle(Idleness rule) {
         idleness = rule;
+    }
+
+    /** Only while the job is being planned. */
+    public void revise() {
+        revised = true;
+    }
+
+    /** Whether every node knows the reports that came with the revised rules. */
+    public boolean isRevised() {
+        return revised;
     }
 
     public boolean advancesWhenIdle() {
@@ -282,6 +293,17 @@ public final class SourceWatermark {
     }
 
     private void report(TimeReport kind, long stream, long reported, Row row, Context context) {
+        if (kind == TimeReport.START) {
+            row.set(time, Math.max(row.get(time), reported));
+            return;
+        }
+        if (kind == TimeReport.UNCOUNTED) {
+            // The dates may be right and the timestamps early. Only those far ahead of all others cannot turn late
+            // soon.
+            if (row.get(newest) == 0 || reported - row.get(newest) <= Math.max(JUMP_MILLIS, latenessMillis))
+                report(stream, 0, row, context, 0);
+            return;
+        }
         // A task whose dates all lie in the future reports no run. It can only take back or outvote a jump that is in
         // doubt.
         boolean witness = kind == TimeReport.RUN_END || kind == TimeReport.GROUP || kind == TimeReport.GROUP_SIZE;

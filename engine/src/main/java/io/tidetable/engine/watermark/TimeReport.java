@@ -42,7 +42,13 @@ public enum TimeReport {
     GROUP,
 
     /** In place of a time, how many records the partition's last group has. */
-    GROUP_SIZE;
+    GROUP_SIZE,
+
+    /** The oldest of a partition's dates that count as nothing, since they lie after their timestamps. The partition is not silent. */
+    UNCOUNTED,
+
+    /** The time that a table had reached when a deploy made it wait for this clock too. It comes from no stream. */
+    START;
 
     private static final List<TimeReport> ALL = List.of(values());
     private static final long MAX_TIME = 1L << 50;

@@ -31,6 +31,12 @@ public final class LetterOrder {
                     ("they are firings from before the upgrade, so their rows cannot show whether the timers have been set and cleared"
                                     + " since. Delete those that should no longer run, and send the rest with --stage '%s' --out-of-order")
                             .formatted(letter.stage()));
+        if (taken
+                && retry.waitingFor().filter(stage -> isOfJoin(stage, catalog)).isPresent())
+            return Optional.of(
+                    ("they would meet only the records that their join still keeps. So pairs may be missing, and a left join may give"
+                                    + " a record out as having no partner although it had one. To accept that, send them with --stage '%s' --out-of-order")
+                            .formatted(letter.stage()));
         List<String> origins = new ArrayList<>();
         if (IntStream.range(0, catalog.tables().size()).anyMatch(catalog::isWatched)) origins.add("a table's changes");
         if (!followed.isEmpty()) origins.add(FOLLOWED);
@@ -38,6 +44,11 @@ public final class LetterOrder {
         boolean certain = taken || SourceKind.of(retry.stage()) instanceof SourceKind.Changes;
         return Optional.of((certain ? "they " : "either the running job has no stage that can take them, or they ")
                 + advice(String.join(" or ", origins), letter));
+    }
+
+    private static boolean isOfJoin(String stage, Catalog catalog) {
+        return catalog.declarations().joinTables().stream()
+                .anyMatch(join -> stage.equals(join + "_left") || stage.equals(join + "_right"));
     }
 
     /** For the letters whose cause is {@link Resent#DOUBTFUL_FIRING}. */

@@ -13,5 +13,8 @@ public final class KeptEntry {
     public static final int MATCHED = NEXT + Integer.BYTES;
     public static final int VALUES = MATCHED + 1;
 
+    /** In place of "matched": the entry has no values, and stands for a record that has become a dead letter. */
+    public static final byte TURNED_AWAY = 2;
+
     private KeptEntry() {}
 }

@@ -20,7 +20,10 @@ public final class RevisedRules {
 
     /** The catalog with the rules of that active format. */
     public static Catalog under(Format active, Catalog catalog) {
-        return catalog.declaring(draft -> draft.revisedRules = areAllowed(active));
+        return catalog.declaring(draft -> {
+            draft.revisedRules = areAllowed(active);
+            if (!draft.revisedRules) draft.awaitedClocks.clear();
+        });
     }
 
     private static boolean areAllowed(Format active) {

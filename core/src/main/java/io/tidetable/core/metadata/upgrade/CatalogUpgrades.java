@@ -5,6 +5,7 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Declarations;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.TimerDates;
@@ -53,8 +54,24 @@ public final class CatalogUpgrades {
         Supplier<Catalog> named = withNamedChanges(running);
         return () -> {
             Catalog catalog = UndatedWatches.dated(named.get(), dates);
-            return catalog.withDuties(dutiesOf(running));
+            return withAwaitedClocks(catalog, running).withDuties(dutiesOf(running));
         };
+    }
+
+    /** Up to 0.9.0, and until the upgrade from it is finalized, a deploy does not record which clocks each table waits for. */
+    private Catalog withAwaitedClocks(Catalog catalog, JobVersion running) {
+        Declarations declared = catalog.declarations();
+        if (!declared.revisedRules()
+                || declared.waitingOrder().isEmpty()
+                || !declared.awaitedClocks().isEmpty()) return catalog;
+        try {
+            var awaited =
+                    engine.describeAgain(running.spec(), catalog).declarations().awaitedClocks();
+            return catalog.declaring(draft -> draft.awaitedClocks.putAll(awaited));
+        } catch (IllegalArgumentException _) {
+            // The deploy may be the cure for a job that no longer loads.
+            return catalog;
+        }
     }
 
     /** Releases up to 0.6.0 recorded no duties, and 0.7.0 counted publishing a table as taking its changes. */

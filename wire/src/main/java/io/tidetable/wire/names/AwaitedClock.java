@@ -1,0 +1,16 @@
+package io.tidetable.wire.names;
+
+import io.tidetable.wire.TimerDates;
+import java.util.List;
+
+/**
+ * A source's clock that a table in event time waits for.
+ *
+ * @param earlier the sources whose clocks the table had gone by when a deploy added this one. None if it has had this one from the start.
+ * @param sinceMillis the batch time of the last epoch before that deploy, or {@link TimerDates#UNDATED}
+ */
+public record AwaitedClock(String source, List<String> earlier, long sinceMillis) {
+    public AwaitedClock dated(long timeMillis) {
+        return sinceMillis == TimerDates.UNDATED ? new AwaitedClock(source, earlier, timeMillis) : this;
+    }
+}
