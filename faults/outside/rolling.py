@@ -1,4 +1,4 @@
-"""Upgrades a loaded cluster from this checkout to a made-up next release and back, under the outside checker."""
+"""Upgrades a loaded cluster from the last release to this checkout and back, under the outside checker."""
 import argparse
 import concurrent.futures
 import hashlib
@@ -15,25 +15,13 @@ from pathlib import Path
 from typing import Any
 
 from . import local, record
-from .commands import BUILT, TIDETABLE, Commands
+from .commands import TIDETABLE, Commands
 from .connections import Access, Http
 from .load import Load
 from .report import report
 
-CHECKOUT = BUILT.parent.parent
-PATCH = BUILT.parent / "next-release.patch"
 NODES = 5
 STOP_LIMIT = 60
-
-
-def build_next(folder: Path) -> Path:
-    """Returns the command of the next release: this checkout, with the patch."""
-    shutil.copytree(CHECKOUT, folder, symlinks=True,
-                    ignore=shutil.ignore_patterns(".git", "target", "test", "journal", "experiments", "node_modules"))
-    if subprocess.run(["patch", "-s", "-p1", "--force", "-i", PATCH], cwd=folder).returncode:
-        raise SystemExit(f"{PATCH} no longer applies: make the same changes to today's code, and save their diff")
-    subprocess.run([folder / "bin/tidetable", "--version"], check=True)
-    return folder / "bin/tidetable"
 
 
 def digests(folder: Path) -> dict[Path, tuple[int, str]]:
@@ -42,7 +30,7 @@ def digests(folder: Path) -> dict[Path, tuple[int, str]]:
 
 
 class RollingUpgrade:
-    """The operator. The load's own commands and Java clients are all of the earlier build."""
+    """The operator. The load's own commands are all of the earlier release."""
 
     def __init__(self, nodes: list[local.Node], load: Load, earlier: Commands, later: Commands) -> None:
         self.nodes, self.recorder, self.earlier, self.later = nodes, load.recorder, earlier, later
@@ -156,13 +144,13 @@ def feed_is_whole(commands: Commands, access: Access) -> bool:
     return bool(wanted) and found == wanted
 
 
-def upgrade(folder: Path, options: Any, later_command: Path, tally: str) -> None:
+def upgrade(folder: Path, options: Any, earlier_command: Path, tally: str) -> None:
     notes = record.Record(folder / "record.jsonl")
     base_port = int(os.environ.get("PORT", 0)) or local.free_base_port(NODES + 1)
-    with local.cluster(TIDETABLE, folder, NODES, base_port, local.SETTINGS) as nodes:
+    with local.cluster(earlier_command, folder, NODES, base_port, local.SETTINGS) as nodes:
         access = Access(tuple(node.address for node in nodes))
         earlier, later = (Commands(access.nodes, notes, folder / "secrets/admin.credentials", tidetable=command)
-                          for command in (TIDETABLE, later_command))
+                          for command in (earlier_command, TIDETABLE))
         with Load(options, access, earlier, folder / "probe", f"127.0.0.1:{base_port + NODES * local.PORTS_PER_NODE}") as load:
             load.start(0)
             try:
@@ -175,13 +163,13 @@ def upgrade(folder: Path, options: Any, later_command: Path, tally: str) -> None
             load.recorder.await_("the named job to hold each record of its feed once", lambda: feed_is_whole(earlier, access))
 
 
-def main(tally: str) -> None:
-    """`tally` is the jar of the named job. A failed run keeps its folder."""
+def main(released: Path, tally: str) -> None:
+    """`released` is the last release's command, and `tally` the jar of the named job. A failed run keeps its folder."""
     folder = Path(tempfile.mkdtemp(prefix="tidetable-rolling-"))
     options = argparse.Namespace(seed=random.randrange(10**6), pace=2, drill=["kafka", "deploy", "backup"], bench=None)
     print(f"seed {options.seed}, in {folder}", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
-    upgrade(folder, options, build_next(folder / "next"), tally)
+    upgrade(folder, options, released, tally)
     if not report(record.load(folder / "record.jsonl")):
         sys.exit(f"FAILED. The record and the nodes' logs are in {folder}")
     shutil.rmtree(folder)
