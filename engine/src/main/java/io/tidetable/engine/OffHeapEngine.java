@@ -106,12 +106,13 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     }
 
     private static Catalog catalogOf(Definition definition, @Nullable Catalog previous) {
-        Catalog catalog = DeclaredFill.withReaches(definition, DeclaredOrder.deploy(definition, previous))
-                .withDuties(Duties.of(definition));
-        return RevisedRules.holdIn(catalog)
-                        && !catalog.declarations().waitingOrder().isEmpty()
-                ? AddedClocks.noted(catalog, Planner.plan(definition, catalog))
-                : catalog;
+        Catalog declared = DeclaredOrder.deploy(definition, previous).withDuties(Duties.of(definition));
+        if (!RevisedRules.holdIn(declared)
+                || declared.declarations().waitingOrder().isEmpty())
+            return DeclaredFill.withReaches(declared, () -> Planner.plan(definition, declared));
+        // A definition can be planned only once.
+        Plan plan = Planner.plan(definition, declared);
+        return AddedClocks.noted(DeclaredFill.withReaches(declared, () -> plan), plan);
     }
 
     @Override

@@ -153,6 +153,28 @@ class WindowsTest {
     }
 
     @Test
+    void idlenessThatComesBackCountsNoTimeFromBeforeAndAnyOtherDeployLeavesItAlone() {
+        Span span = Span.sliding(ofSeconds(30), ofSeconds(1));
+        for (int quietSeconds : new int[] {0, 20})
+            try (var job = new JobTester(job(span, true, ofSeconds(30)))) {
+                send(job, new Event("k", NOON, 1, 1));
+                job.deploy(job(span, true, Duration.ZERO), Map.of());
+                for (int second = 1; second <= 40; second++) {
+                    send(job, new Event("k", NOON + second * 1000L, 1, 1));
+                    job.runFor(ofSeconds(1));
+                }
+                long before = watermark(job.runFor(ofSeconds(quietSeconds + 1)));
+
+                job.deploy(job(span, true, ofSeconds(30)), Map.of());
+                assertThat(watermark(job.runFor(ofSeconds(5)))).isEqualTo(before);
+                assertThat(watermark(job.runFor(ofSeconds(35)))).isBetween(before + 39_000, before + 40_000);
+
+                job.deploy(job(span, true, ofSeconds(30)), Map.of());
+                assertThat(watermark(job.runFor(ofSeconds(5)))).isBetween(before + 44_000, before + 45_000);
+            }
+    }
+
+    @Test
     void aClockGoesOnWhileItsSourceIsIdleOnlyIfItIsToldTo() {
         Span span = Span.sliding(ofSeconds(30), ofSeconds(1));
         try (var still = new JobTester(job(span, true, Duration.ZERO));

@@ -9,6 +9,7 @@ import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.Derivations;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The table and the stages that count how far a flow of changes has got with its table's existing rows. */
@@ -50,10 +51,10 @@ public final class DeclaredFill {
     }
 
     /** Completes a deploy's catalog with the tables that each walk may write, which only the job's plan shows. */
-    public static Catalog withReaches(Definition job, Catalog catalog) {
+    public static Catalog withReaches(Catalog catalog, Supplier<Plan> planned) {
         Derivations declared = catalog.derivations();
         if (declared.fills().stream().noneMatch(Derivations.Fill::walks)) return catalog;
-        Plan plan = Planner.plan(job, catalog);
+        Plan plan = planned.get();
         List<Derivations.Fill> fills = declared.fills().stream()
                 .map(fill ->
                         new Derivations.Fill(fill.table(), fill.name(), fill.walks(), reaches(fill, plan, catalog)))

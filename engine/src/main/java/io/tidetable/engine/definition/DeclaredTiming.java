@@ -196,7 +196,7 @@ final class DeclaredTiming {
         boolean revised = RevisedRules.holdIn(catalog);
         joins.forEach(join -> join.place(planner, revised));
         if (revised) {
-            clocks.forEach(clock -> clock.watermark.revise());
+            clocks.forEach(clock -> clock.watermark.revise(TimerDates.deployed(catalog)));
             sequences.forEach(sequence -> sequence.held.revise());
         }
         List<Timing.Timer> planned = new ArrayList<>();

@@ -3,6 +3,7 @@ package io.tidetable.engine.tuple;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.List;
@@ -19,9 +20,6 @@ public final class Conversion {
     /** For each old field its position in the new schema, or -1. */
     private final int[] positions;
 
-    /** A schema that has both lost and gained fields may have renamed one, whose value would be dropped in silence. */
-    private final boolean mayBeRenamed;
-
     public Conversion(Shape from, Shape to) {
         old = new Slots(new Shape(
                 from.name(),
@@ -36,8 +34,6 @@ public final class Conversion {
         positions = IntStream.range(0, from.width())
                 .map(i -> names.indexOf(from.field(i).name()))
                 .toArray();
-        long shared = IntStream.of(positions).filter(position -> position >= 0).count();
-        mayBeRenamed = shared < from.width() && shared < to.width();
     }
 
     /** Whether the record has a value in a source's replaced field, and none in its successor. A malformed one has none. */
@@ -57,10 +53,26 @@ public final class Conversion {
      * @throws MalformedException if the new schema cannot hold this record
      */
     public Slots of(long from, long end) {
-        if (mayBeRenamed) throw new MalformedException("fields may have been renamed");
+        if (mayBeRenamed(from, end)) throw new MalformedException("fields may have been renamed");
         convert(from, end);
         if (ReplacedFields.loseValue(converted)) throw new MalformedException("a field has been replaced");
         return converted;
+    }
+
+    /**
+     * If the new schema both lacks one of the record's fields and has one that the record lacks, that may be a rename, whose value would
+     * be dropped in silence. The old schema may have gained fields at its end since the record was packed, so only the record can tell.
+     */
+    private boolean mayBeRenamed(long from, long end) {
+        if (IntStream.of(positions).allMatch(position -> position >= 0)) return false;
+        byte[] packed = Memory.read(from, Math.toIntExact(end - from));
+        var in = new PackedReader(packed, 0, packed.length);
+        int had = 0, shared = 0;
+        for (; had < positions.length && in.hasMore(); had++) {
+            var _ = in.skipValue(old.shape().type(had));
+            if (positions[had] >= 0) shared++;
+        }
+        return shared < had && shared < converted.shape().width();
     }
 
     private void convert(long from, long end) {

@@ -27,6 +27,15 @@ public final class Idleness {
         row.set(waitsSince, now);
     }
 
+    /**
+     * For the first tick after a deploy. The job before may have noted nothing, so the row's times count only if the watermark shows that
+     * they did at the last tick.
+     */
+    public void takeOver(Row row, long newestEventMillis, long reachedMillis, long lastTick, long now) {
+        long presumed = presumedTime(row, newestEventMillis, lastTick);
+        if (presumed == 0 || presumed > reachedMillis) heard(row, now);
+    }
+
     /** The time that an event of an idle source would have now, or 0 if the source is not idle. */
     public long presumedTime(Row row, long newestEventMillis, long now) {
         if (row.get(heardAt) == 0) heard(row, now);

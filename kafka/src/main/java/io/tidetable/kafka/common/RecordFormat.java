@@ -130,7 +130,19 @@ public record RecordFormat(
     }
 
     public boolean takesTombstones() {
-        return parts.stream().anyMatch(part -> part.kind() == RecordPart.Kind.TOMBSTONE);
+        return parts.stream()
+                .anyMatch(part -> part.kind() == RecordPart.Kind.TOMBSTONE && !dropped.contains(nameOf(part)));
+    }
+
+    /** A parameter outlives its field. That of a replaced one is still filled, so that a record which has only its value is refused. */
+    public List<RecordPart> filledParts() {
+        return parts.stream()
+                .filter(part -> !dropped.contains(nameOf(part)) || names.isReplaced(nameOf(part)))
+                .toList();
+    }
+
+    private String nameOf(RecordPart part) {
+        return source.fields().get(part.number()).name();
     }
 
     /** What to call a part of the value that is not read. Empty if the source fills that field from elsewhere. */
@@ -140,8 +152,7 @@ public record RecordFormat(
     }
 
     private boolean comesFromElsewhere(String field) {
-        for (RecordPart part : parts)
-            if (source.fields().get(part.number()).name().equals(field)) return true;
+        for (RecordPart part : parts) if (nameOf(part).equals(field)) return true;
         return false;
     }
 

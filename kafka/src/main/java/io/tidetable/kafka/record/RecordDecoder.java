@@ -62,10 +62,7 @@ public final class RecordDecoder {
         this.format = format;
         this.fields = fields;
         rawField = format.rawField();
-        parts = format.parts().stream()
-                .filter(part -> !format.dropped()
-                        .contains(format.source().fields().get(part.number()).name()))
-                .toList();
+        parts = format.filledParts();
         ignoresValue = format.ignoresValue();
         batch = EventBatch.ofKafkaRecords(format.schema(), kafkaFormat);
         json = new JsonValue(format, fields, batch);

@@ -211,6 +211,26 @@ class NameRuleTest {
     }
 
     @Test
+    void oneThatFillsAReplacedFieldMakesLettersOfRecordsThatLackTheSuccessor() {
+        catalog = declared("id -at at_us", new FormerName("at", REPLACED, "at_us"));
+        settings = List.of("field.at=offset");
+        assertThat(causeOf(json("id"))).contains("no longer reads 'at'");
+        assertApplied("id at_us");
+    }
+
+    @Test
+    void aTombstoneIsALetterOnceItsFieldHasBeenDropped() {
+        var deleted = new Catalog.Field("deleted", FieldType.BOOLEAN, 0, List.of(), Long.MIN_VALUE, false);
+        var id = new Catalog.Field("id", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false);
+        catalog = new Catalog(2, List.of(), List.of(new Catalog.Source("events", List.of(id, deleted), true)));
+        settings = List.of("field.deleted=tombstone");
+        var tombstone = new ConsumerRecord<ByteBuffer, ByteBuffer>("orders", 0, 7, null, null);
+        assertThat(decoder().add(tombstone)).isTrue();
+        catalog = DroppedFields.noted(catalog, "events", Set.of("id"));
+        assertThat(decoder().add(tombstone)).isFalse();
+    }
+
+    @Test
     void aReplacedNameAloneIsALetterWhateverMissingSays() {
         catalog = declared(
                 "id -cents -amount total",

@@ -28,7 +28,9 @@ public record Candidate(NextVersion.Kind kind, JobSpec job, Optional<Supplier<Ca
 
     /** Loads the job and checks its input, on a thread of its own, since it may be the cure for a job that holds all workers. */
     public void describe(LeaderContext context, Consumer<String> refused, Consumer<NextVersion> described) {
-        Format active = context.state().format();
+        Format active = kind == NextVersion.Kind.FOUNDING
+                ? context.config().founding().format()
+                : context.state().format();
         Supplier<Runnable> work = () -> {
             try {
                 Optional<Catalog> before = previous.map(Supplier::get).map(old -> RevisedRules.under(active, old));
