@@ -26,7 +26,7 @@ Only the third was built. The others were rejected on paper, so they have no num
 - It needs a node that has dropped out of it until it has all its copies again and has replaced that node's vote. This is the same test by which a lost machine stops counting.
 - A job that cannot say may need every node that runs. It does not hold up the retirement of a node that `main` has lost, because that retirement may be what the job waits for.
 
-The protocol does no I/O, so it sees this through `OtherJobs`, whose answer is "may be needed" until a status from the last second says otherwise. A node polls only while a retirement waits, or while it stops after a job's process has failed to hand over.
+The protocol does no I/O, so it sees this through `OtherJobs`, whose answer is "may be needed" until a status from the last second says otherwise. A node polls only while a retirement waits, or while it stops and its jobs' processes have not all handed over.
 
 ## Wrong guesses
 

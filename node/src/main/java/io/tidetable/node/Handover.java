@@ -18,7 +18,7 @@ final class Handover {
         /** The request may get no answer. */
         void handle(Request request, Caller caller);
 
-        /** Whether its disk has never belonged to a cluster. */
+        /** Whether its disk has no data of any job. */
         boolean isBlank();
 
         /** Whether a named job has yet to do without this machine. */

@@ -26,6 +26,7 @@ import io.tidetable.node.feeds.FeedSources;
 import io.tidetable.node.jobs.Assignment;
 import io.tidetable.node.jobs.ChildRole;
 import io.tidetable.node.jobs.FirstJob;
+import io.tidetable.node.jobs.JobFolders;
 import io.tidetable.node.jobs.Lifeline;
 import io.tidetable.node.jobs.NodeShare;
 import io.tidetable.node.jobs.OwnProcess;
@@ -230,7 +231,8 @@ public final class Server {
 
         @Override
         public boolean isBlank() {
-            return current().filter(Incarnation::isBlank).isPresent();
+            return current().filter(Incarnation::isBlank).isPresent()
+                    && JobFolders.areNoneIn(config.folder().root());
         }
 
         @Override

@@ -16,11 +16,18 @@ import java.util.stream.Stream;
  *
  * @param root the folder of one cluster's jobs
  */
-record JobFolders(Path root) {
+public record JobFolders(Path root) {
     private static final Pattern NAME = Pattern.compile("(\\d{1,18})-.+");
 
+    private static final String FOLDER = "jobs";
+
+    /** Whether no named job has ever run on that data folder. */
+    public static boolean areNoneIn(Path dataFolder) {
+        return Files.notExists(dataFolder.resolve(FOLDER));
+    }
+
     static JobFolders of(Path dataFolder, long cluster) {
-        return new JobFolders(dataFolder.resolve("jobs").resolve(Long.toHexString(cluster)));
+        return new JobFolders(dataFolder.resolve(FOLDER).resolve(Long.toHexString(cluster)));
     }
 
     Path of(NamedJob job) {

@@ -8,6 +8,8 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -16,6 +18,9 @@ import java.util.function.Supplier;
 /** How a node's own process asks {@link NodeNeeds}. It uses the nodes' account, so no operator's rights hide a job from it. */
 final class JobsNeeds implements OtherJobs {
     private static final Duration PAUSE = Duration.ofMillis(250);
+
+    /** Between two looks at the status, while the jobs' processes hand over. */
+    private static final Duration HANDOVER_WAIT = Duration.ofSeconds(3);
 
     /** An older answer may have been given for an earlier retirement. */
     private static final Duration TRUSTED = Duration.ofSeconds(1);
@@ -53,12 +58,26 @@ final class JobsNeeds implements OtherJobs {
                 .map(_ -> new Reply.Refused(retire.id(), Refusal.INVALID, NodeNeeds.whyNotRetired(retire.node())));
     }
 
-    /** Blocks while a job may need that node, which is about to stop. */
-    void awaitRelease(String node, boolean returning) {
-        while (!hasNoNamedJobs.getAsBoolean()
-                && current()
-                        .map(all -> NodeNeeds.holdsUpStop(all, node, returning))
-                        .orElse(true)) LockSupport.parkNanos(PAUSE.toNanos());
+    /**
+     * Blocks while a named job may need that node, which is about to stop. A process that is out of its job cannot hand over, but
+     * the job may do without the node all the same.
+     *
+     * @param processes completes when the node's processes of named jobs have ended, and says whether all have handed over
+     */
+    void awaitRelease(String node, boolean returning, CompletableFuture<Boolean> processes) {
+        while (!processes
+                .copy()
+                .completeOnTimeout(false, HANDOVER_WAIT.toNanos(), TimeUnit.NANOSECONDS)
+                .join()) {
+            boolean ended = processes.isDone();
+            if (hasNoNamedJobs.getAsBoolean()
+                    || current()
+                            .filter(all -> ended
+                                    ? !NodeNeeds.holdsUpStop(all, node, returning)
+                                    : !NodeNeeds.isInUse(all, node))
+                            .isPresent()) return;
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
     }
 
     private void refresh() {

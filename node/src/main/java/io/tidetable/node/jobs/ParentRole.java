@@ -122,12 +122,10 @@ public final class ParentRole implements ProcessRole {
     @Override
     public CompletableFuture<?> beginStop(boolean returning) {
         guard.close();
-        return children.endAll(returning ? RestartSignal::send : ProcessHandle::destroy)
-                .thenAcceptAsync(
-                        handedOver -> {
-                            if (!handedOver) needs.awaitRelease(node.id(), returning);
-                        },
-                        Thread::startVirtualThread);
+        CompletableFuture<Boolean> processes =
+                children.endAll(returning ? RestartSignal::send : ProcessHandle::destroy);
+        return CompletableFuture.runAsync(
+                () -> needs.awaitRelease(node.id(), returning, processes), Thread::startVirtualThread);
     }
 
     @Override

@@ -7,7 +7,10 @@ import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Status;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,6 +33,29 @@ class JobsNeedsTest {
         assertThat(needs.mayNeed("n1")).isTrue();
         status = Statuses.of("n2", "drained", false);
         while (needs.mayNeed("n1")) Thread.sleep(10);
+    }
+
+    @Test
+    @Timeout(60)
+    void aDrainedNodeDoesNotWaitForAProcessThatCannotHandOver() {
+        status = Statuses.of("n2", "drained", false);
+        var neverEnds = new CompletableFuture<Boolean>();
+
+        needs.awaitRelease("n1", false, neverEnds);
+
+        assertThat(neverEnds).isNotDone();
+    }
+
+    @Test
+    @Timeout(60)
+    void aProcessThatEndedWithoutAHandoverIsWaitedOutUntilItsJobHasNewCopies() {
+        Iterator<Boolean> holdsCopies = List.of(true, true, false).iterator();
+        var repairing =
+                new JobsNeeds(() -> false, () -> Optional.of(Statuses.of("n2", "draining", holdsCopies.next())));
+
+        repairing.awaitRelease("n1", false, CompletableFuture.completedFuture(false));
+
+        assertThat(holdsCopies).isExhausted();
     }
 
     private Optional<Refusal> refusal() {
