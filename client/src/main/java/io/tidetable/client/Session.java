@@ -157,9 +157,9 @@ public interface Session {
     Session seeingUpdatesOrStale(String account);
 
     /**
-     * The same session, for a server whose callers keep no token and may use other servers too. Such a server must wait for
-     * {@link Tidetable#whenRevealed} before it passes a read on, and only then does the read count for the session. That seldom
-     * takes time, since reads through this object get a new epoch only when all servers may pass it on.
+     * The same session, for a server whose callers keep no token and may use other servers too. A read through this object ends only once
+     * its epoch is {@linkplain Tidetable#whenRevealed revealed}, so no later read of any such session shows an earlier one. That seldom
+     * takes time, since these reads get a new epoch only when all servers may pass it on. A node that is cut off refuses them.
      * A sync through this object covers its own job alone.
      */
     Session forPool();

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,26 @@ class EpochSpreadTest {
         answer(question, 10);
         assertThat(synced).succeedsWithin(SOON).isEqualTo(10L);
         assertThat(pool.token()).isNotEqualTo(before);
+    }
+
+    @Test
+    void aPoolsReadEndsOnlyOnceItsEpochIsRevealed() throws InterruptedException {
+        Session pool = client.session().forPool();
+        List<Supplier<CompletableFuture<?>>> reads = List.of(
+                () -> pool.getAsync(FakeCluster.keyIn(0)), () -> pool.getAllAsync(List.of(FakeCluster.keyIn(0))));
+        var questions = new LinkedBlockingQueue<FakeCluster.Got>();
+        cluster.script = got -> {
+            if (got.request() instanceof Request.Read) got.row(10, new byte[0]);
+            else questions.add(got);
+        };
+
+        List<? extends CompletableFuture<?>> answers =
+                reads.stream().map(Supplier::get).toList();
+        FakeCluster.Got question = questions.take();
+        assertThat(answers).noneMatch(CompletableFuture::isDone);
+
+        answer(question, 10);
+        for (CompletableFuture<?> read : answers) assertThat(read).succeedsWithin(SOON);
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.tidetable.wire.frame.ReadList;
 import io.tidetable.wire.frame.RowList;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -51,6 +52,20 @@ class ListedReadsTest {
         assertThat(read.epoch()).isEqualTo(21);
         assertThat(read.rows()).hasSize(500).allMatch(row -> row.toString().equals("{\"count\":21}"));
         assertThat(listsByNode).containsExactlyInAnyOrder(0, 1, 0);
+    }
+
+    @Test
+    void anOwnerThatCannotVouchForTheAccountsUpdatesLeavesTheReadStaleAtAnotherOwnersEpoch() {
+        cluster.script = got -> {
+            long newest = Arrays.equals(got.read().key(), A.key()) ? 20 : 21;
+            boolean stale = newest == 20 && !got.read().exact();
+            got.reply(id -> new Reply.Row(id, Math.max(newest, got.read().epoch()), stale, 1, true, new byte[0]));
+        };
+
+        MultiReadResult read = session.seeingUpdatesOrStale("moderation").getAll(List.of(A, B));
+
+        assertThat(read.epoch()).isEqualTo(21);
+        assertThat(read.stale()).isTrue();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.AccountsFile;
@@ -41,25 +42,32 @@ class AccountsTest {
     void onlyAnAccountsOwnSecretOpensIt() throws IOException {
         Accounts accounts = Accounts.load(file, false);
 
-        assertThat(accounts.authenticate("reader", reader)).contains(new Account("reader", Set.of(Right.READ)));
-        assertThat(accounts.authenticate("reader", moderator)).isEmpty();
-        assertThat(accounts.authenticate("nobody", reader)).isEmpty();
-        assertThat(accounts.authenticate("", "")).isEmpty();
+        assertThat(accounts.authenticate("reader", reader, new EmbeddedChannel()))
+                .contains(new Account("reader", Set.of(Right.READ)));
+        assertThat(accounts.authenticate("reader", moderator, new EmbeddedChannel()))
+                .isEmpty();
+        assertThat(accounts.authenticate("nobody", reader, new EmbeddedChannel()))
+                .isEmpty();
+        assertThat(accounts.authenticate("", "", new EmbeddedChannel())).isEmpty();
     }
 
     @Test
     void anOpenClusterGrantsAllButAdminAndStillChecksSecrets() throws IOException {
         Accounts accounts = Accounts.load(file, true);
 
-        assertThat(accounts.authenticate("", "").orElseThrow().rights())
+        assertThat(accounts.authenticate("", "", new EmbeddedChannel())
+                        .orElseThrow()
+                        .rights())
                 .containsExactlyInAnyOrder(Right.READ, Right.UPDATE, Right.INGEST);
-        assertThat(accounts.authenticate("reader", "wrong")).isEmpty();
+        assertThat(accounts.authenticate("reader", "wrong", new EmbeddedChannel()))
+                .isEmpty();
     }
 
     @Test
     void aFilesStreamGetsAnOwnerButTheListsOfFilesAreForAll() throws IOException {
         Accounts accounts = Accounts.load(file, false);
-        Account first = accounts.authenticate("moderator", moderator).orElseThrow();
+        Account first = accounts.authenticate("moderator", moderator, new EmbeddedChannel())
+                .orElseThrow();
 
         assertThat(accounts.nextOwner(first, "file-0a1b-0", "")).contains("moderator");
         for (String list : Set.of("file-firsts-0", "file-first-0a1b", "file-path-0a1b", "may#skipped-lines"))
@@ -101,7 +109,7 @@ class AccountsTest {
             assertThat(gateway.node.received(Request.Read.class))
                     .as("the reads of an account that cannot update")
                     .isNotEmpty()
-                    .allMatch(read -> read.options().equals(ReadOptions.PLAIN));
+                    .allMatch(read -> read.options().equals(ReadOptions.PLAIN.forPool()));
         }
     }
 
@@ -139,7 +147,8 @@ class AccountsTest {
 
             Files.writeString(file, "damaged");
             assertThatThrownBy(() -> accounts.reload(file)).isInstanceOf(IOException.class);
-            assertThat(accounts.authenticate("added", added)).isPresent();
+            assertThat(accounts.authenticate("added", added, new EmbeddedChannel()))
+                    .isPresent();
             kept.getOutputStream().write("PING\r\n".getBytes(UTF_8));
             assertThat(kept.getInputStream().readNBytes(5)).asString().isEqualTo("+PONG");
         }

@@ -72,7 +72,7 @@ public final class FakeNode implements AutoCloseable {
     public volatile Catalog catalog = CATALOG;
     public volatile JobDirectory jobs = JobDirectory.EMPTY;
 
-    /** Whether it is cut off, and so refuses the reads of an account's own updates. */
+    /** Whether it is cut off, and so refuses what {@code WitnessGate} does. */
     public volatile boolean cutOff;
 
     /** As if the port were in another node, which has its quorum. */
@@ -170,11 +170,17 @@ public final class FakeNode implements AutoCloseable {
     }
 
     private Reply reply(Request request) {
-        return (cutOff || cutOffAsOwner)
-                        && request instanceof Request.Read read
-                        && read.options().updates() == ReadOptions.Updates.OWN
+        return (cutOff || cutOffAsOwner) && needsLease(request)
                 ? new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node is cut off")
                 : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request));
+    }
+
+    private static boolean needsLease(Request request) {
+        return switch (request) {
+            case Request.Read read -> read.options().pooled() || read.options().updates() == ReadOptions.Updates.OWN;
+            case Request.Query query -> query.needsLease();
+            default -> false;
+        };
     }
 
     /** Tests see each of the listed reads as a read of its own. Any reply but a row declines it. */

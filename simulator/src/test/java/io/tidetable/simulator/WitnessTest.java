@@ -171,7 +171,7 @@ class WitnessTest extends AccountScript {
         assertThat(everywhere).isEmpty();
         List<Reply> replies = read(former, ReadOptions.PLAIN.forPool());
         within(5, () -> !replies.isEmpty() && !everywhere.isEmpty());
-        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.stale());
+        assertThat(replies).noneMatch(Reply.Row.class::isInstance);
     }
 
     @Test
@@ -233,13 +233,13 @@ class WitnessTest extends AccountScript {
 
     private void assertNoReadLacksTheUpdate() {
         List<Reply> own = read(former, OWN);
-        List<Reply> ofHttp = read(former, OWN.showing(ReadOptions.Updates.OWN_OR_STALE, SERVICE));
+        List<Reply> orStale = read(former, OWN.showing(ReadOptions.Updates.OWN_OR_STALE, SERVICE));
         List<Reply> listed = askAs(former, SERVICE, listedRead());
         List<Reply> settled = ask(former, settledEpoch());
-        within(5, () -> !own.isEmpty() && !ofHttp.isEmpty() && !listed.isEmpty() && !settled.isEmpty());
+        within(5, () -> !own.isEmpty() && !orStale.isEmpty() && !listed.isEmpty() && !settled.isEmpty());
 
         assertThat(own).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
-        assertThat(ofHttp).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+        assertThat(orStale).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
         assertThat(listed).noneMatch(reply -> reply instanceof Reply.Rows rows && rows.answered() > 0);
         assertThat(settled).noneMatch(Reply.AtEpoch.class::isInstance);
     }

@@ -16,7 +16,8 @@ import java.util.function.BiConsumer;
 
 /**
  * R16: a request that must be answered as current, with no token to say what that is, passes only while this node has a read lease and
- * a witness. Such a request waits for a witness. Without a read lease, it is refused or its row is marked stale.
+ * a witness. Such a request waits for a witness. Without a read lease it is refused, since even a row that is marked stale may be
+ * older than one that its reader has had. Only a reader that has asked for {@link ReadOptions.Updates#OWN_OR_STALE} gets such a row.
  */
 public final class WitnessGate {
     private static final int MAX_WAITING = 50_000;
@@ -67,7 +68,8 @@ public final class WitnessGate {
     private void passUnwitnessed(Request request, Caller caller) {
         switch (request) {
             case Request.Read read
-            when read.options().updates() != ReadOptions.Updates.OWN -> onward.accept(read, new MarkingStale(caller));
+            when read.options().updates() == ReadOptions.Updates.OWN_OR_STALE ->
+                onward.accept(read, new MarkingStale(caller));
             // A list is never refused. Its reads are declined, and come back one by one.
             case Request.ReadRows listed -> onward.accept(listed, caller);
             default -> caller.reply(Reads.cutOff(request.id()));

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.http;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
@@ -46,16 +47,16 @@ final class Admission {
     }
 
     /** @throws Failure if the credentials are missing or wrong */
-    Login logIn(HttpHeaders headers) {
+    Login logIn(HttpHeaders headers, Channel connection) {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (authorization == null)
-            return Login.check(accounts, "", "")
+            return Login.check(accounts, "", "", connection)
                     .orElseThrow(() -> Failure.Kind.UNAUTHENTICATED.because(
                             "send an account and its secret by Basic authentication"));
         String[] parts = basic(authorization).split(":", 2);
         return Optional.of(parts)
                 .filter(given -> given.length == 2)
-                .flatMap(given -> Login.check(accounts, given[0], given[1]))
+                .flatMap(given -> Login.check(accounts, given[0], given[1], connection))
                 .orElseThrow(() -> Failure.Kind.WRONG_CREDENTIALS.because("the account or its secret is wrong"));
     }
 

@@ -20,28 +20,23 @@ import io.tidetable.gateway.pipeline.Clients;
 import io.tidetable.gateway.request.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.ToIntFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, updates and events. */
 record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, ReadSet row) {
-        Session session = request.openSessionForReads(client);
-        request.writes().showTo(session, row);
-        return show(session, row, found -> found.found(0) ? 200 : 404);
+        return read(client, request, row, found -> showOne(found.found(0) ? 200 : 404, found));
     }
 
     /** As {@link #get}, and says that too if the row is missing. */
     CompletableFuture<Response> getIfAny(Tidetable client, Exchange request, ReadSet row, String ifMissing) {
-        Session session = request.openSessionForReads(client);
-        request.writes().showTo(session, row);
         return read(
-                session,
+                client,
+                request,
                 row,
                 found -> Response.json(found.found(0) ? 200 : 404, out -> {
                     atEpoch(out, found).name("row").row(found, 0);
@@ -53,26 +48,29 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                 }));
     }
 
-    private CompletableFuture<Response> show(Session session, ReadSet row, ToIntFunction<RowSet> status) {
-        return read(
-                session,
-                row,
-                found -> Response.json(
-                        status.applyAsInt(found),
-                        out -> atEpoch(out, found).name("row").row(found, 0)));
+    private static Response showOne(int status, RowSet found) {
+        return Response.json(status, out -> atEpoch(out, found).name("row").row(found, 0));
     }
 
     CompletableFuture<Response> read(Tidetable client, Exchange request) {
-        Session session = request.openSessionForReads(client);
+        // The answer carries a session even if the body is refused.
+        request.openSession(client);
         int counted = request.footprint().weight();
-        return work.runIf(request.hasLargeBody(), () -> KeysJson.reads(request.takeBody()))
-                .thenCompose(reads -> {
-                    request.writes().showTo(session, reads);
-                    return work.counting(
-                            reads.selection(0).table(),
-                            new ReadLoad(client, reads).weight() - counted,
-                            () -> read(session, reads, DataEndpoints::showAll));
-                });
+        return work.runIf(request.hasLargeBody(), request::askedRows)
+                .thenCompose(reads -> work.counting(
+                        reads.selection(0).table(),
+                        new ReadLoad(client, reads).weight() - counted,
+                        () -> read(client, request, reads, DataEndpoints::showAll)));
+    }
+
+    private CompletableFuture<Response> read(
+            Tidetable client, Exchange request, ReadSet reads, Function<RowSet, Response> show) {
+        Session session = request.openSessionForReads(client);
+        request.writes().showTo(session, reads);
+        return read(
+                session,
+                reads,
+                rows -> show.apply(rows).at(client, reads.selection(0).table(), rows.epoch()));
     }
 
     private CompletableFuture<Response> read(Session session, ReadSet reads, Function<RowSet, Response> show) {
@@ -95,7 +93,13 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
         return work.listings().page(session, list.query()).thenCompose(page -> {
             List<@Nullable Row> rows = new ArrayList<>();
             page.rows().forEach(entry -> rows.add(entry.row()));
-            return work.format(rows, () -> Response.json(200, out -> write(page, out)));
+            return work.format(rows, () -> {
+                Response response = Response.json(200, out -> write(page, out));
+                // Later pages keep the first one's epoch.
+                return list.query().cursor() == Listing.NO_CURSOR
+                        ? response.at(client, list.query().table(), page.epoch())
+                        : response;
+            });
         });
     }
 
@@ -124,17 +128,15 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                 .thenApply(request::withIdempotencyKey)
                 .thenCompose(session::updateAsync)
                 .thenApply(saved -> {
-                    // The session has followed the table if that has just moved to another job.
-                    request.writes()
-                            .onUpdate(
-                                    Objects.requireNonNullElse(client.connectedJobOf(key.table()), client),
-                                    key,
-                                    saved.stamp());
+                    request.writes().onUpdate(Clients.jobThatAnswered(client, key.table()), key, saved.stamp());
                     return Response.json(200, out -> UpdateJson.describe(saved, out));
                 })
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnmetConditionException
                         // The verdict stands even if the row cannot be read just now, and is then a plain error.
-                        ? show(session, new ReadSet().add(Selection.all(key.table()), key.key()), _ -> 412)
+                        ? read(
+                                        session,
+                                        new ReadSet().add(Selection.all(key.table()), key.key()),
+                                        row -> showOne(412, row))
                                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
                         : CompletableFuture.failedFuture(failure));
     }
@@ -142,9 +144,10 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     /** The body goes as one batch, so it commits whole or not at all. */
     CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events, PostOrder.Turn turn) {
         Session session = request.openSession(client);
-        LongConsumer reached = epoch -> {
+        LongFunction<CompletableFuture<Void>> reached = epoch -> {
             session.advanceTo(epoch);
             request.writes().onEvents(client, epoch);
+            return request.whenReadable(client, epoch);
         };
         return work.runIf(request.hasLargeBody(), request::takeBody)
                 .thenCompose(lines -> withBatch(
@@ -158,9 +161,9 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                                         events.offset() + batch.count(),
                                         () -> client.send(events.stream(), events.offset(), batch)),
                                 listing(client, request, events, batch))))
-                .thenApply(committed -> atOffset(reached, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
+                .thenCompose(committed -> atOffset(reached, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
-                        ? CompletableFuture.completedFuture(uncompared(reached, overlap))
+                        ? uncompared(reached, overlap)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -206,7 +209,8 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     }
 
     /** Its sender may have sent those events before, so the session moves on to an epoch that holds them. */
-    private static Response uncompared(LongConsumer reached, OverlapException overlap) {
+    private static CompletableFuture<Response> uncompared(
+            LongFunction<CompletableFuture<Void>> reached, OverlapException overlap) {
         Failure.Kind kind = Failure.Kind.UNCOMPARED;
         return atOffset(reached, kind.status(), overlap.epoch(), overlap.nextOffset(), out -> {
             out.name("uncompared_from").number(overlap.from());
@@ -220,14 +224,18 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
         });
     }
 
-    private static Response atOffset(
-            LongConsumer reached, int status, long epoch, long nextOffset, Consumer<JsonText> more) {
-        reached.accept(epoch);
-        return Response.json(status, out -> {
-            out.name("epoch").number(epoch);
-            out.name("next_offset").number(nextOffset);
-            more.accept(out);
-        });
+    private static CompletableFuture<Response> atOffset(
+            LongFunction<CompletableFuture<Void>> reached,
+            int status,
+            long epoch,
+            long nextOffset,
+            Consumer<JsonText> more) {
+        return reached.apply(epoch)
+                .thenApply(_ -> Response.json(status, out -> {
+                    out.name("epoch").number(epoch);
+                    out.name("next_offset").number(nextOffset);
+                    more.accept(out);
+                }));
     }
 
     private static JsonText atEpoch(JsonText out, RowSet rows) {

@@ -10,6 +10,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.ReadSet;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TimedKey;
@@ -70,6 +72,7 @@ final class Exchange implements Call {
     private @Nullable Login login;
     private @Nullable RuntimeException refusal;
     private @Nullable Session session;
+    private @Nullable ReadSet askedRows;
 
     /** The table whose job serves the request, or empty. Null until it is needed. */
     private @Nullable String subject;
@@ -204,22 +207,42 @@ final class Exchange implements Call {
     /** The caller's session, whose token the answer will carry. */
     Session openSession(Tidetable client) {
         String tokens = tokens();
-        Session opened = client.session().withTimeout(GatewayLimits.DEADLINE);
+        Session opened = newSession(client);
         session = opened;
         if (!tokens.isEmpty()) opened.merge(tokens);
         return opened;
     }
 
+    /** P4: no token says what a caller without one has seen, so it is served as a pool is, which never gets an earlier epoch. */
+    Session newSession(Tidetable client) {
+        Session fresh = client.session().withTimeout(GatewayLimits.DEADLINE);
+        return tokens().isEmpty() ? fresh.forPool() : fresh;
+    }
+
     /**
-     * The same for a read. A token says which updates the caller must see. Without one, any of the account's updates may be the caller's
-     * own. An account that cannot update has none, so any copy of a hot row may answer it.
+     * The caller's session for a read. A token says which updates the caller must see. Without one, any of the account's updates may be
+     * the caller's own. An account that cannot update has none, so any copy of a hot row may answer it.
      */
     Session openSessionForReads(Tidetable client) {
         Account account = login().account();
         Session opened = openSession(client);
         return tokens().isEmpty() && account.maySomewhere(Right.UPDATE)
-                ? opened.seeingUpdatesOrStale(account.name())
+                ? opened.seeingUpdatesOf(account.name())
                 : opened;
+    }
+
+    /** Completes once the caller's next read, through any node, will show that epoch of its committed events. */
+    CompletableFuture<Void> whenReadable(Tidetable job, long epoch) {
+        if (!tokens().isEmpty()) return CompletableFuture.completedFuture(null);
+        return job.whenRevealed(epoch).exceptionally(_ -> {
+            throw new OutcomeUnknownException("this node is stopping: send the events again", null);
+        });
+    }
+
+    /** The body's rows. It is parsed only once, since a read may have to run again. Any thread. */
+    ReadSet askedRows() {
+        if (askedRows == null) askedRows = KeysJson.reads(takeBody());
+        return askedRows;
     }
 
     /** The update with the caller's key. Without a key, a retry could not be told from a second update. */
@@ -299,7 +322,7 @@ final class Exchange implements Call {
     @Override
     public CompletableFuture<Answer> start() {
         if (refusal != null) throw refusal;
-        return endpoints.serve(this).thenApply(this::answer);
+        return endpoints.serve(this).thenApply(this::inEpochOrder);
     }
 
     @Override
@@ -332,6 +355,15 @@ final class Exchange implements Call {
 
     private void end() {
         if (ended != null) ended.complete(null);
+    }
+
+    /** Pipelined reads run side by side. With a token, each is owed only what its own token says. */
+    private Answer inEpochOrder(Response response) {
+        Answer answer = answer(response);
+        Response.Epoch shown = response.epoch();
+        return shown == null || !tokens().isEmpty()
+                ? answer
+                : new Answer.AtEpoch(shown.job(), shown.number(), answer.sizeBytes(), answer);
     }
 
     private Answer answer(Response response) {

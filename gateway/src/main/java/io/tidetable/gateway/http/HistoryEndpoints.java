@@ -39,7 +39,8 @@ final class HistoryEndpoints {
         Session session = open(client, request, get.row());
         return data.work().listings().run(get.row().table(), () -> {
             History history = session.history(get.row());
-            return Response.json(200, out -> HistoryJson.history(out, history));
+            return Response.json(200, out -> HistoryJson.history(out, history))
+                    .at(client, get.row().table(), history.epoch());
         });
     }
 
@@ -49,10 +50,11 @@ final class HistoryEndpoints {
         return data.work().listings().run(get.row().table(), () -> {
             ReadResult then = session.getAsOf(get.row(), get.timeMillis(), get.fields());
             return Response.json(then.row() == null ? 404 : 200, out -> {
-                out.name("epoch").number(then.epoch());
-                out.name("stale").raw(Boolean.toString(then.stale()));
-                out.name("row").row(then.row());
-            });
+                        out.name("epoch").number(then.epoch());
+                        out.name("stale").raw(Boolean.toString(then.stale()));
+                        out.name("row").row(then.row());
+                    })
+                    .at(client, get.row().table(), then.epoch());
         });
     }
 

@@ -1,6 +1,7 @@
 package io.tidetable.gateway.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -115,7 +116,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private void take(ChannelHandlerContext context, HttpObject part, Exchange exchange) {
         if (part.decoderResult().isFailure()) throw unreadable(part.decoderResult());
         if (part instanceof HttpRequest head) {
-            admit(head, exchange);
+            admit(head, exchange, context.channel());
             if (exchange.route() instanceof Route.SendEvents)
                 context.pipeline().get(Intake.class).noteEvents();
             if (awaitsContinue(head)) context.fireChannelRead(new Continue());
@@ -123,7 +124,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (part instanceof HttpContent content) exchange.append(content.content());
     }
 
-    private void admit(HttpRequest head, Exchange exchange) {
+    private void admit(HttpRequest head, Exchange exchange, Channel connection) {
         HttpHeaders headers = head.headers();
         Router.Target target = Router.route(head.method(), head.uri());
         Route route = target.route();
@@ -131,7 +132,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         admission.refuseOtherSites(headers, route);
         exchange.setTarget(target);
         if (!route.isProbe()) {
-            Login login = admission.logIn(headers);
+            Login login = admission.logIn(headers, connection);
             login.require(route.right());
             if (route instanceof Route.SendEvents events)
                 Right.alsoNeededFor(events.source(), events.stream()).ifPresent(login::require);

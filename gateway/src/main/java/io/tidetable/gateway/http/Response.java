@@ -5,7 +5,10 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.tidetable.client.ConflictException;
+import io.tidetable.client.JobId;
+import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.JsonText;
+import io.tidetable.gateway.pipeline.Clients;
 import io.tidetable.gateway.push.ServerEvent;
 import io.tidetable.gateway.request.Failure;
 import java.util.concurrent.CompletableFuture;
@@ -17,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * The status and body of an answer.
  *
  * @param laterEvents null unless the body is the first of a stream of events
+ * @param epoch null unless it answers a read that may run again
  */
 record Response(
         int status,
         CharSequence type,
         byte[] body,
         boolean isFailure,
-        @Nullable Supplier<CompletableFuture<ServerEvent>> laterEvents) {
+        @Nullable Supplier<CompletableFuture<ServerEvent>> laterEvents,
+        @Nullable Epoch epoch) {
+    record Epoch(JobId job, long number) {}
+
     /** Otherwise nginx holds events back until its buffer is full. */
     private static final AsciiString PROXY_BUFFERING = AsciiString.cached("x-accel-buffering");
 
@@ -34,14 +41,14 @@ record Response(
     private static final ResponseHead USUAL_HEAD = head(200, HttpHeaderValues.APPLICATION_JSON);
 
     private Response(int status, CharSequence type, byte[] body, boolean isFailure) {
-        this(status, type, body, isFailure, null);
+        this(status, type, body, isFailure, null, null);
     }
 
     /** It waits for the first event, so that a failure of that one gets a status of its own. */
     static CompletableFuture<Response> ofEvents(Supplier<CompletableFuture<ServerEvent>> events) {
         return events.get()
-                .thenApply(
-                        first -> new Response(200, HttpHeaderValues.TEXT_EVENT_STREAM, first.bytes(), false, events));
+                .thenApply(first ->
+                        new Response(200, HttpHeaderValues.TEXT_EVENT_STREAM, first.bytes(), false, events, null));
     }
 
     static Response ok(CharSequence type, byte[] body) {
@@ -61,6 +68,12 @@ record Response(
                 out.name("next_offset").number(conflict.nextOffset());
         });
         return new Response(failure.kind().status(), HttpHeaderValues.APPLICATION_JSON, body, true);
+    }
+
+    /** The same, as the answer to a read of that table at that epoch. */
+    Response at(Tidetable asked, String table, long number) {
+        var shown = new Epoch(Clients.jobThatAnswered(asked, table).jobId(), number);
+        return new Response(status, type, body, isFailure, laterEvents, shown);
     }
 
     /** The status line, and the headers that follow from this response alone. */

@@ -7,7 +7,6 @@ import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Watch;
 import io.tidetable.client.json.WatchJson;
-import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.HeavyWork;
 import io.tidetable.gateway.push.ServerEvent;
 import io.tidetable.gateway.request.Failure;
@@ -40,7 +39,7 @@ final class WatchEndpoint {
         request.lastEventId().ifPresent(asCaller::merge);
         request.writes().showTo(asCaller, reads);
         // Only the start must show the account's updates. Later reads would lag by waiting for each new one.
-        Session session = client.session().withTimeout(GatewayLimits.DEADLINE);
+        Session session = request.newSession(client);
         Watch watch = session.watch(reads);
         request.onClose(watch::close);
         request.onClose(work.watchers().admit(client, reads));

@@ -96,6 +96,11 @@ public final class Clients {
                 });
     }
 
+    /** The job that has just answered a call on that table. The call's session has followed the table if that has moved. */
+    public static Tidetable jobThatAnswered(Tidetable asked, String table) {
+        return Objects.requireNonNullElse(asked.connectedJobOf(table), asked);
+    }
+
     /** Fails what is under way. */
     public void close() {
         operators.values().forEach(Operator::close);

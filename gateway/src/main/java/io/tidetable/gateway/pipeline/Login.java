@@ -1,5 +1,6 @@
 package io.tidetable.gateway.pipeline;
 
+import io.netty.channel.Channel;
 import io.tidetable.client.Credentials;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.net.auth.Account;
@@ -9,15 +10,14 @@ import java.util.Optional;
 
 /** A checked account, with the credentials that the gateway shows the cluster so that it acts as that account. */
 public record Login(Account account, Credentials credentials) {
-    /** An empty name means no credentials. */
-    public static Optional<Login> check(Accounts accounts, String name, String secret) {
-        return accounts.authenticate(name, secret).map(account -> of(account, secret));
-    }
-
-    public static Login of(Account account, String secret) {
-        return new Login(
-                account,
-                account.equals(Account.ANONYMOUS) ? Credentials.NONE : new Credentials(account.name(), secret));
+    /** An empty name means no credentials. The connection is closed if the account changes. */
+    public static Optional<Login> check(Accounts accounts, String name, String secret, Channel connection) {
+        return accounts.authenticate(name, secret, connection)
+                .map(account -> new Login(
+                        account,
+                        account.equals(Account.ANONYMOUS)
+                                ? Credentials.NONE
+                                : new Credentials(account.name(), secret)));
     }
 
     /** @throws Failure if the account lacks the right for every job and table. A limited right is judged by the job's own port. */

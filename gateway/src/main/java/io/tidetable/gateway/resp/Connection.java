@@ -9,6 +9,7 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.Right;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Who is on a connection, and how it is spoken to. Belongs to the connection's thread. */
 final class Connection {
-    /**
-     * In cluster mode these libraries send READONLY on every connection, since a Redis master ignores it. Their users have not asked for
-     * stale rows, so the first READONLY does not count.
-     */
-    private static final List<String> GREET_WITH_READONLY = List.of("redis-rs", "valkey-swift");
-
     private final long id;
     private final Channel channel;
     private final Accounts accounts;
@@ -29,8 +24,7 @@ final class Connection {
     private SharedSessions.@Nullable Seat seat;
     private String name = "";
     private boolean resp3;
-    private boolean readOnly;
-    private boolean greetsWithReadOnly;
+
     private boolean crowded;
     private final List<Runnable> inputTasks = new CopyOnWriteArrayList<>();
     private volatile boolean inputEnded;
@@ -40,7 +34,7 @@ final class Connection {
         this.channel = channel;
         this.accounts = accounts;
         this.sessions = sessions;
-        Login.check(accounts, "", "").ifPresent(this::sit);
+        Login.check(accounts, "", "", channel).ifPresent(this::sit);
         Runnable dropStranger = () -> {
             if (seat == null) {
                 var _ = channel.close();
@@ -75,20 +69,6 @@ final class Connection {
 
     void speakResp3(boolean wanted) {
         resp3 = wanted;
-    }
-
-    /** Whether it has said that it takes stale reads. */
-    boolean isReadOnly() {
-        return readOnly;
-    }
-
-    void setLibrary(String library) {
-        greetsWithReadOnly = GREET_WITH_READONLY.stream().anyMatch(library::startsWith);
-    }
-
-    void setReadOnly(boolean wanted) {
-        readOnly = wanted && !greetsWithReadOnly;
-        greetsWithReadOnly = false;
     }
 
     /** Null until the connection has authenticated, and its client has connected. */
@@ -139,10 +119,18 @@ final class Connection {
         return seat();
     }
 
+    /**
+     * The way to the session for every command that reads rows.
+     *
+     * @throws Failure if the connection has not authenticated, or its account may not read
+     */
+    CompletableFuture<SharedSessions.Seat> seatForReadsOf(String table) {
+        return seat(Right.READ).inJobOf(table);
+    }
+
     /** @throws Failure if the credentials are wrong; the connection then stays what it was */
     Login check(String account, String secret) {
-        return accounts.authenticate(account, secret, channel)
-                .map(known -> Login.of(known, secret))
+        return Login.check(accounts, account, secret, channel)
                 .orElseThrow(() -> Failure.Kind.WRONG_CREDENTIALS.because("the account or its secret is wrong"));
     }
 

@@ -74,20 +74,14 @@ record ConnectionCommands(Connection connection) {
                                 connection.name(),
                                 login.account().name(),
                                 connection.speaksResp3() ? 3 : 2));
-            case "SETINFO" -> {
-                if (command.count() == 3 && command.keyword(1).equals("LIB-NAME"))
-                    connection.setLibrary(command.text(2));
-                yield out.ok();
-            }
-            case "NO-EVICT", "NO-TOUCH" -> out.ok();
+            case "SETINFO", "NO-EVICT", "NO-TOUCH" -> out.ok();
             default -> throw command.unknownSubcommand();
         };
     }
 
-    RespWriter readOnly(Command command, boolean wanted) {
+    /** READONLY and READWRITE change nothing. Libraries send READONLY by themselves, so it does not show that stale rows will do. */
+    RespWriter readMode(Command command) {
         command.expectArguments(0, 0);
-        connection.seat();
-        connection.setReadOnly(wanted);
         return connection.reply().ok();
     }
 

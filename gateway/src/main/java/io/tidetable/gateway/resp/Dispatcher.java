@@ -114,7 +114,9 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         return Plan.refusal(reason);
     }
 
+    /** Only listed commands run, since the tests of the rules that hold for all commands go by that list. */
     private Plan plan(Command command) {
+        if (!ServerFacts.lists(command.name())) throw PlainWrites.refusalOf(command);
         return switch (command.name()) {
             case "TT.SESSION" -> housekeeping.session(command);
             case "CLUSTER" -> cluster.cluster(command);
@@ -127,8 +129,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
             case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));
             case "CLIENT" -> housekeeping.alone(() -> housekeeping.client(command));
-            case "READONLY" -> housekeeping.alone(() -> housekeeping.readOnly(command, true));
-            case "READWRITE" -> housekeeping.alone(() -> housekeeping.readOnly(command, false));
+            case "READONLY", "READWRITE" -> housekeeping.authenticated(() -> housekeeping.readMode(command));
             case "PING" -> housekeeping.authenticated(() -> housekeeping.ping(command));
             case "ECHO" -> housekeeping.authenticated(() -> housekeeping.echo(command));
             case "SELECT" -> housekeeping.authenticated(() -> housekeeping.select(command));

@@ -10,7 +10,6 @@ import io.tidetable.gateway.limits.Listings;
 import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
-import io.tidetable.net.auth.Right;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** TT.HISTORY and TT.ASOF. Both reply with the epoch and the stale flag first, as TT.GET does. */
 record HistoryCommands(Connection connection, Listings listings) {
-    private record Reply(long epoch, RespWriter text) {}
 
     Plan history(Command command) {
         command.expectArguments(1, 1);
@@ -40,7 +38,7 @@ record HistoryCommands(Connection connection, Listings listings) {
                 write(change.existed() ? change.before() : null, out);
                 write(change.exists() ? change.after() : null, out);
             }
-            return new Reply(history.epoch(), out);
+            return out;
         });
     }
 
@@ -53,21 +51,17 @@ record HistoryCommands(Connection connection, Listings listings) {
         return plan(row, (session, out) -> {
             ReadResult then = session.getAsOf(row, timeMillis, fields);
             write(then.row(), out.array(3).integer(then.epoch()).integer(then.stale() ? 1 : 0));
-            return new Reply(then.epoch(), out);
+            return out;
         });
     }
 
-    /** The caller's next read may come through another node, which must not show an earlier epoch. */
-    private Plan plan(RowKey row, BiFunction<Session, RespWriter, Reply> read) {
+    private Plan plan(RowKey row, BiFunction<Session, RespWriter, Answer> read) {
         return new Plan(Footprint.EVERYTHING, Operation.OTHER, () -> {
             RespWriter out = connection.reply();
             return connection
-                    .seat(Right.READ)
-                    .inJobOf(row.table())
+                    .seatForReadsOf(row.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(open -> listings.run(row.table(), () -> read.apply(open.session(), out))
-                            .thenCompose(reply ->
-                                    open.client().whenRevealed(reply.epoch).<Answer>thenApply(_ -> reply.text)));
+                    .thenCompose(open -> listings.run(row.table(), () -> read.apply(open.session(), out)));
         });
     }
 

@@ -2,15 +2,12 @@ package io.tidetable.gateway.resp;
 
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
-import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.limits.Listings;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
-import io.tidetable.net.auth.Right;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** TT.QUERY, whose reply is the epoch, the stale flag, each row as its key and its fields, and the cursor. */
@@ -23,17 +20,11 @@ record QueryCommand(Connection connection, Listings listings) {
         return new Plan(Footprint.EVERYTHING, Operation.OTHER, () -> {
             RespWriter out = connection.reply();
             return connection
-                    .seat(Right.READ)
-                    .inJobOf(query.table())
+                    .seatForReadsOf(query.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(open -> whenRevealed(open.client(), listings.page(open.session(), query)))
+                    .thenCompose(open -> listings.page(open.session(), query))
                     .thenApply(page -> write(page, out));
         });
-    }
-
-    /** The caller's next read may come through another node, which must not show an earlier epoch than the page. */
-    static CompletableFuture<Listing> whenRevealed(Tidetable client, CompletableFuture<Listing> asked) {
-        return asked.thenCompose(page -> client.whenRevealed(page.epoch()).thenApply(_ -> page));
     }
 
     private static Query parse(Command command) {

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.resp;
 
+import io.tidetable.client.JobId;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowSet;
@@ -10,14 +11,13 @@ import io.tidetable.gateway.limits.HeavyWork;
 import io.tidetable.gateway.limits.HeldRows;
 import io.tidetable.gateway.limits.ReadLoad;
 import io.tidetable.gateway.limits.Upload;
+import io.tidetable.gateway.pipeline.Clients;
 import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
 import io.tidetable.gateway.request.Stages;
-import io.tidetable.net.auth.Account;
-import io.tidetable.net.auth.Right;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,8 +46,6 @@ final class ReadRun implements Call {
 
     /** Whether any of the commands does. */
     private boolean statesAge;
-
-    private boolean readOnly;
 
     ReadRun(Connection connection, HeavyWork work, boolean isTransaction, Upload upload) {
         this.connection = connection;
@@ -122,38 +120,15 @@ final class ReadRun implements Call {
 
     @Override
     public CompletableFuture<Answer> start() {
-        return Stages.then(
-                connection.seat(Right.READ).inJobOf(reads.selection(0).table()), this::start);
+        return Stages.then(connection.seatForReadsOf(reads.selection(0).table()), this::start);
     }
 
     private CompletableFuture<Answer> start(SharedSessions.Seat seat) {
-        readOnly = connection.isReadOnly();
         RespWriter out = connection.reply();
-        CompletableFuture<SharedSessions.Open> caughtUp = readOnly
-                ? seat.forAnyEpoch()
-                : statesAge ? seat.forStaleReads(connection.wasCrowded()) : seat.forReads(connection.wasCrowded());
         return Stages.then(
-                caughtUp,
+                statesAge ? seat.forStaleReads(connection.wasCrowded()) : seat.forReads(connection.wasCrowded()),
                 open -> work.holding(held ->
-                        fetch(open.session(), seat, held).thenCompose(rows -> answer(open.client(), rows, held, out))));
-    }
-
-    /**
-     * Gets the rows from current owners only. An owner that is cut off may be far behind what the pool has read or updated through
-     * other nodes. It cannot tell that from a lost quorum, so without a quorum Redis clients get no rows. Such an owner refuses the
-     * reads of an account's own updates, so an account that has none repeats a stale read in that way, and reads so until rows are fresh again.
-     */
-    private CompletableFuture<RowSet> fetch(Session session, SharedSessions.Seat seat, HeldRows held) {
-        Account account = seat.login().account();
-        if (!(statesAge || readOnly) || account.maySomewhere(Right.UPDATE)) return fetch(session, held);
-        boolean ofCurrentOwners = seat.foundStale;
-        return fetch(ofCurrentOwners ? session.seeingUpdatesOf(account.name()) : session, held)
-                .thenCompose(rows -> {
-                    seat.foundStale = rows.anyStale(0, rows.size());
-                    return seat.foundStale && !ofCurrentOwners
-                            ? fetch(session, seat, held)
-                            : CompletableFuture.completedFuture(rows);
-                });
+                        fetch(open.session(), held).thenCompose(rows -> answer(open.client(), rows, held, out))));
     }
 
     private CompletableFuture<RowSet> fetch(Session session, HeldRows held) {
@@ -166,12 +141,8 @@ final class ReadRun implements Call {
         boolean showsRows = false;
         for (int place = 0; !showsRows && place < rows.size(); place++) showsRows = isShown(rows, place);
         if (!showsRows) return CompletableFuture.completedFuture(write(rows, out));
-        // The caller's next read may come through another node, which knows nothing of this one.
-        return Stages.then(
-                client.whenRevealed(rows.epoch()),
-                _ -> work.format(
-                        held,
-                        () -> new Answer.AtEpoch(client.jobId(), rows.epoch(), rows.sizeBytes(), write(rows, out))));
+        JobId job = Clients.jobThatAnswered(client, reads.selection(0).table()).jobId();
+        return work.format(held, () -> new Answer.AtEpoch(job, rows.epoch(), rows.sizeBytes(), write(rows, out)));
     }
 
     private RespWriter write(RowSet rows, RespWriter out) {
@@ -198,13 +169,12 @@ final class ReadRun implements Call {
 
     /** Pipelined commands have one row each, and each speaks for itself. */
     private boolean takesStale(int place) {
-        return readOnly || (requests() == 1 ? statesAge : queries[place].statesAge());
+        return requests() == 1 ? statesAge : queries[place].statesAge();
     }
 
     private static Failure tooOld(RowSet rows) {
-        return Failure.Kind.STALE.because(
-                "epoch " + rows.epoch()
-                        + " may be more than two intervals old; try again, or take it with TT.GET, the field _epoch or READONLY");
+        return Failure.Kind.STALE.because("epoch " + rows.epoch()
+                + " may be more than two intervals old; try again, or take it with TT.GET or the field _epoch");
     }
 
     @Override

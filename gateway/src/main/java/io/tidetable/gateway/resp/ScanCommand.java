@@ -8,7 +8,6 @@ import io.tidetable.gateway.limits.Listings;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
-import io.tidetable.net.auth.Right;
 import io.tidetable.wire.Condition;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -51,17 +50,15 @@ record ScanCommand(Connection connection, Listings listings) {
         return new Plan(Footprint.EVERYTHING, Operation.OTHER, () -> {
             RespWriter out = connection.reply();
             // Later pages keep the first one's epoch, however old that gets.
-            boolean takesStale = connection.isReadOnly() || cursor != Listing.NO_CURSOR;
+            boolean takesStale = cursor != Listing.NO_CURSOR;
             return connection
-                    .seat(Right.READ)
-                    .inJobOf(query.table())
+                    .seatForReadsOf(query.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(open -> QueryCommand.whenRevealed(open.client(), listings.page(open.session(), query)))
+                    .thenCompose(open -> listings.page(open.session(), query))
                     .thenApply(page -> {
                         if (page.stale() && !takesStale)
-                            throw Failure.Kind.STALE.because(
-                                    "epoch " + page.epoch()
-                                            + " may be more than two intervals old; try again, or take it with TT.QUERY or READONLY");
+                            throw Failure.Kind.STALE.because("epoch " + page.epoch()
+                                    + " may be more than two intervals old; try again, or take it with TT.QUERY");
                         return write(page, pattern.table(), out);
                     });
         });

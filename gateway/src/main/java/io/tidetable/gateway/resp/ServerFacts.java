@@ -1,6 +1,9 @@
 package io.tidetable.gateway.resp;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What HELLO, INFO and COMMAND say of this server. */
@@ -45,7 +48,16 @@ final class ServerFacts {
             new Entry("client", -2, "fast", 0),
             new Entry("command", -1, "fast", 0));
 
+    private static final Set<String> NAMES = COMMANDS.stream()
+            .map(entry -> entry.name().toUpperCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
+
     private ServerFacts() {}
+
+    /** @param name in upper case */
+    static boolean lists(String name) {
+        return NAMES.contains(name);
+    }
 
     static RespWriter hello(Connection connection) {
         RespWriter out = connection.reply().map(7);

@@ -93,9 +93,6 @@ final class SharedSessions {
                 new Attempts<>(() -> forUpdates().thenCompose(this::catchUp));
         private final Attempts<Open> polled = new Attempts<>(() -> forAnyEpoch().thenCompose(this::poll));
 
-        /** Whether the last read that may be stale was. */
-        boolean foundStale;
-
         private Seat(
                 Name name, Shared shared, Login login, EventLoop loop, Supplier<CompletableFuture<Tidetable>> connect) {
             this.connect = connect;

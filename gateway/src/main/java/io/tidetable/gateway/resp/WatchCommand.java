@@ -11,7 +11,6 @@ import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
-import io.tidetable.net.auth.Right;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -79,13 +78,11 @@ record WatchCommand(Connection connection, HeavyWork work) {
 
     private CompletableFuture<Answer> start(ReadSet reads, String known, long seconds) {
         RespWriter out = connection.reply();
-        SharedSessions.Seat main = connection.seat(Right.READ);
-        String account = main.login().account().name();
-        return main.inJobOf(reads.selection(0).table())
+        return connection
+                .seatForReadsOf(reads.selection(0).table())
                 .thenCompose(seat -> seat.forStaleReads(false))
                 .thenCompose(open -> {
-                    // As for the pool's other reads, only current owners may answer.
-                    Watch watch = open.session().seeingUpdatesOf(account).watch(reads);
+                    Watch watch = open.session().watch(reads);
                     Runnable leave = work.watchers().admit(open.client(), reads);
                     var timeUp = new CompletableFuture<Boolean>().completeOnTimeout(true, seconds, TimeUnit.SECONDS);
                     Runnable forget = connection.whenInputEnds(() -> timeUp.complete(true));
@@ -97,9 +94,7 @@ record WatchCommand(Connection connection, HeavyWork work) {
                                 watch.close();
                                 leave.run();
                             })
-                            .thenCompose(last -> open.client()
-                                    .whenRevealed(last.state.epoch)
-                                    .thenCompose(_ -> work.format(last.state.rows, () -> reply(last, out))));
+                            .thenCompose(last -> work.format(last.state.rows, () -> reply(last, out)));
                 });
     }
 

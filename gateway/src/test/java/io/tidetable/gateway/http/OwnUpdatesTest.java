@@ -30,7 +30,7 @@ class OwnUpdatesTest {
 
         assertThat(gateway.node.received(Request.Read.class))
                 .hasSize(2)
-                .allMatch(read -> read.options().updates() == ReadOptions.Updates.OWN_OR_STALE);
+                .allMatch(read -> read.options().updates() == ReadOptions.Updates.OWN);
     }
 
     @ParameterizedTest
@@ -41,7 +41,7 @@ class OwnUpdatesTest {
 
         assertThat(gateway.node.received(Request.Read.class))
                 .hasSize(2)
-                .allMatch(read -> read.options().updates() == ReadOptions.Updates.OWN_OR_STALE);
+                .allMatch(read -> read.options().updates() == ReadOptions.Updates.OWN);
     }
 
     @Test
@@ -68,13 +68,15 @@ class OwnUpdatesTest {
     }
 
     @Test
-    void anOwnerThatIsCutOffStillGivesStaleRows() {
+    void anOwnerThatIsCutOffGivesStaleRowsOnlyToACallerWithAToken() {
         gateway.update(ANN, "{\"set\": {\"banned\": true}}");
         gateway.node.cutOffAsOwner = true;
         gateway.node.stale = true;
 
-        var read = gateway.get(ANN);
+        var refused = gateway.get(ANN);
+        var read = gateway.get(ANN, "Tidetable-Session", refused.header("Tidetable-Session"));
 
+        assertThat(refused.status()).isEqualTo(503);
         assertThat(read.status()).isEqualTo(200);
         assertThat(read.json().get("stale").asBoolean()).isTrue();
     }

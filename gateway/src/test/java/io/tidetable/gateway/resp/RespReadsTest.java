@@ -47,14 +47,14 @@ class RespReadsTest {
     }
 
     @Test
-    void aStaleRowIsServedToThoseWhoAskForItsEpochOrSayReadOnly() {
+    void aStaleRowIsServedOnlyToThoseWhoAskForItsEpoch() {
         assertThat(jedis.hmget("viewers:x", "_stale", "_epoch", "views")).containsExactly("false", "2", null);
         gateway.node.stale = true;
 
         assertThat(jedis.hmget("viewers:a", "views", "_epoch", "_stale")).containsExactly("3", "2", "true");
         assertThatThrownBy(() -> jedis.hvals("viewers:a")).hasMessageStartingWith("STALE");
         jedis.readonly();
-        assertThat(jedis.hgetAll("viewers:a")).containsEntry("views", "3");
+        assertThatThrownBy(() -> jedis.hgetAll("viewers:a")).hasMessageStartingWith("STALE");
         jedis.readwrite();
         assertThatThrownBy(() -> jedis.hget("viewers:a", "views")).hasMessageStartingWith("STALE");
     }
@@ -64,10 +64,9 @@ class RespReadsTest {
         gateway.node.stale = true;
         String read = "READONLY\r\nHMGET viewers:a views\r\n";
 
-        for (String library : List.of("redis-rs", "valkey-swift"))
+        for (String library : List.of("redis-rs", "valkey-swift", "redis-py", "ioredis"))
             assertThat(talk("CLIENT SETINFO LIB-NAME " + library + "\r\n" + read + read))
-                    .matches("\\+OK\r\n\\+OK\r\n-STALE .*\r\n\\+OK\r\n\\*1\r\n\\$1\r\n3\r\n");
-        assertThat(talk("CLIENT SETINFO LIB-NAME redis-py\r\n" + read)).endsWith("$1\r\n3\r\n");
+                    .matches("\\+OK\r\n(\\+OK\r\n-STALE .*\r\n){2}");
         assertThat(talk("READONLY\r\nHMGET viewers:a views _epoch _stale\r\n")).endsWith("$1\r\n2\r\n$4\r\ntrue\r\n");
     }
 
@@ -79,7 +78,7 @@ class RespReadsTest {
 
         gateway.node.interceptor = request ->
                 request instanceof Request.Sync || request instanceof Request.GetEpoch ? unavailable(request) : null;
-        assertThat(talk("READONLY\r\nHGET viewers:a views\r\n")).isEqualTo("+OK\r\n$1\r\n3\r\n");
+        assertThat(talk("READONLY\r\nHGET viewers:a views\r\n")).startsWith("+OK\r\n-UNAVAILABLE");
     }
 
     @Test

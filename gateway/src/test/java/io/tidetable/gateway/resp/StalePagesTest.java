@@ -42,21 +42,22 @@ class StalePagesTest {
     }
 
     @Test
-    void aScanDoesNotBeginAtAStaleEpochUnlessItTakesStaleRows() throws IOException {
+    void aScanDoesNotBeginAtAStaleEpoch() throws IOException {
         assertThat(talk(SCAN)).startsWith("-STALE");
-        assertThat(talk(resp("READONLY") + SCAN)).startsWith("+OK\r\n*2");
+        assertThat(talk(resp("READONLY") + SCAN)).startsWith("+OK\r\n-STALE");
         assertThat(talk(resp("SCAN", Long.toString(CURSOR_AT_EPOCH_1), "MATCH", "viewers:*")))
                 .startsWith("*2");
     }
 
     @Test
-    void onlyAPoolsQueryNeedsAReadLease() throws IOException {
-        gateway.get("/v1/tables/viewers/rows?order=views");
+    void onlyAQueryWithoutATokenNeedsAReadLease() throws IOException {
+        String ordered = "/v1/tables/viewers/rows?order=views";
+        gateway.get(ordered, "Tidetable-Session", gateway.get(ordered).header("Tidetable-Session"));
         talk(resp("TT.QUERY", "viewers", "ORDER", "views"));
 
         assertThat(gateway.node.received(Request.Query.class))
                 .map(Request.Query::needsLease)
-                .containsExactly(false, true);
+                .containsExactly(true, false, true);
     }
 
     private String talk(String commands) throws IOException {

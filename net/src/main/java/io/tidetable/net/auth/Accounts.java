@@ -116,14 +116,17 @@ public final class Accounts {
         return changed;
     }
 
-    /** As {@link #authenticate(String, String)}, for a connection that stays logged in: it is closed if its account changes. */
+    /**
+     * Logs a connection in. It is closed once the account is gone, has other rights or has lost that secret, so nothing that the connection
+     * has begun outlasts its login. An empty name means no credentials. The time taken does not depend on how much of the secret is right.
+     */
     public Optional<Account> authenticate(String name, String secret, Channel connection) {
-        Optional<Account> account = authenticate(name, secret);
-        if (account.isEmpty() || name.isEmpty()) return account;
+        if (name.isEmpty()) return open ? Optional.of(Account.ANONYMOUS) : Optional.empty();
         Watch watch = new Watch(name, AccountsFile.hash(secret), connection);
+        if (accountOf(watch).isEmpty()) return Optional.empty();
         if (watches.add(watch)) connection.closeFuture().addListener(_ -> watches.remove(watch));
         // A reload since the first look may have missed the watch.
-        return authenticate(name, secret);
+        return accountOf(watch);
     }
 
     /**
@@ -147,11 +150,9 @@ public final class Accounts {
         return open;
     }
 
-    /** An empty name means no credentials. The time taken does not depend on how much of the secret is right. */
-    public Optional<Account> authenticate(String name, String secret) {
-        if (name.isEmpty()) return open ? Optional.of(Account.ANONYMOUS) : Optional.empty();
-        AccountsFile.Entry entry = entries.getOrDefault(name, NOBODY);
-        return entry.accepts(AccountsFile.hash(secret)) ? Optional.of(entry.account()) : Optional.empty();
+    private Optional<Account> accountOf(Watch login) {
+        AccountsFile.Entry entry = entries.getOrDefault(login.account, NOBODY);
+        return entry.accepts(login.hash) ? Optional.of(entry.account()) : Optional.empty();
     }
 
     private void replace(Map<String, AccountsFile.Entry> listed) {

@@ -3,6 +3,7 @@ package io.tidetable.node.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Accounts;
@@ -58,7 +59,10 @@ class AccountsWatcherTest {
         try (var watcher = new AccountsWatcher(accounts, file, new DamageLog())) {
             await().atMost(Duration.ofSeconds(10))
                     .untilAsserted(() -> assertThat(secrets.keySet().stream()
-                                    .flatMap(name -> accounts.authenticate(name, secrets.get(name)).stream()))
+                                    .flatMap(name ->
+                                            accounts
+                                                    .authenticate(name, secrets.get(name), new EmbeddedChannel())
+                                                    .stream()))
                             .containsExactlyInAnyOrder(
                                     new Account("demoted", Set.of(Right.READ)),
                                     new Account("mistyped", Set.of(Right.READ, Right.UPDATE)),

@@ -116,12 +116,12 @@ class RenewalTest {
         var withNewer = new EmbeddedChannel();
         assertThat(accounts.authenticate("app", newer, withNewer))
                 .isPresent()
-                .isEqualTo(accounts.authenticate("app", older));
+                .isEqualTo(accounts.authenticate("app", older, new EmbeddedChannel()));
         assertThat(withOlder.isOpen()).isTrue();
 
         secrets.dropOlderSecret("app");
         accounts.reload(secrets.accounts());
-        assertThat(accounts.authenticate("app", older)).isEmpty();
+        assertThat(accounts.authenticate("app", older, new EmbeddedChannel())).isEmpty();
         assertThat(withOlder.isOpen()).isFalse();
         assertThat(withNewer.isOpen()).isTrue();
     }
@@ -134,7 +134,7 @@ class RenewalTest {
 
         PrivateFiles.write(secrets.adminCredentials(), "admin:" + newer + "\n");
         secrets.dropOlderSecret("admin");
-        assertThat(Accounts.load(secrets.accounts(), false).authenticate("admin", newer))
+        assertThat(Accounts.load(secrets.accounts(), false).authenticate("admin", newer, new EmbeddedChannel()))
                 .isPresent();
     }
 

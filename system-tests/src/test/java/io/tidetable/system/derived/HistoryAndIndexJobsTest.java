@@ -245,6 +245,23 @@ class HistoryAndIndexJobsTest {
                 .isNotEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "club_"})
+    void anErasureReportsATableWhoseHistoryOutlastsTheRow(String prefix) {
+        RowKey gus = RowKey.of(prefix + "members", "gus");
+        Session session = members.client().session();
+        session.update(Update.of(gus).set("email", "gus@example.com"));
+        session.sync();
+        session.update(Update.of(gus).delete());
+        members.run("update", prefix + "teams", "gus", "--set", "size=1").json();
+
+        JsonNode erasure =
+                members.run("erase", prefix + "teams", "gus", "--no-wait").json();
+
+        assertThat(erasure.get("kept_in").values()).map(JsonNode::asString).containsExactly(gus.table());
+        assertThat(session.history(gus).changes()).isNotEmpty();
+    }
+
     private static Tidetable account(String... rights) throws IOException {
         String name = "account" + UUID.randomUUID().toString().substring(0, 8);
         String secret = AccountsFile.add(

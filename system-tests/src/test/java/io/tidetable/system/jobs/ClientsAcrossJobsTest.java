@@ -390,8 +390,7 @@ class ClientsAcrossJobsTest {
                         .version(HttpClient.Version.HTTP_1_1)
                         .build()) {
             while (old.size() < 6) old.add(teams.connect());
-            redis.readonly();
-            redis.hget(table + ":moved", "sum");
+            redis.hmget(table + ":moved", "sum", "_stale");
             assertThat(post(http, source, "before")).isEqualTo(200);
             deployMain(successor, "--drop", "writers:" + table);
             teams.run("table", "drop", table).json();
@@ -411,7 +410,7 @@ class ClientsAcrossJobsTest {
                             .rows())
                     .hasSize(1);
             assertThat(old.get(5).session().get(table, "moved").row()).hasToString("{\"sum\":3}");
-            assertThat(redis.hget(table + ":moved", "sum")).isEqualTo("3");
+            assertThat(redis.hmget(table + ":moved", "sum", "_stale").getFirst()).isEqualTo("3");
         } finally {
             old.forEach(Tidetable::abort);
         }

@@ -177,7 +177,6 @@ class SeveralJobsTest {
     void oneRedisPipelineReadsBothJobs() {
         Address port = teams.cluster().nodes().get(2).address().resp();
         try (var redis = new Jedis(port.host(), port.port(), 30_000)) {
-            redis.readonly();
             for (String table : List.of("red", "blue"))
                 redis.sendCommand(
                         () -> "TT.UPDATE".getBytes(StandardCharsets.UTF_8),
@@ -188,10 +187,10 @@ class SeveralJobsTest {
                         Integer.toString(table.length()));
             var pipeline = redis.pipelined();
             var answers = Stream.of("red", "red", "blue", "red", "blue", "blue")
-                    .map(table -> pipeline.hget(table + ":cy", "sum"))
+                    .map(table -> pipeline.hmget(table + ":cy", "sum", "_stale"))
                     .toList();
             pipeline.close();
-            assertThat(answers).map(Supplier::get).containsExactly("3", "3", "4", "3", "4", "4");
+            assertThat(answers).map(Supplier::get).map(List::getFirst).containsExactly("3", "3", "4", "3", "4", "4");
             assertThatThrownBy(() -> redis.exists("red:cy", "blue:cy")).hasMessageContaining("Jobs share no epoch");
         }
     }

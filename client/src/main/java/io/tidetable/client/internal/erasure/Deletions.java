@@ -113,8 +113,10 @@ final class Deletions {
         return keptIn(rows, client.withSnapshot(snapshot -> Traces.find(snapshot, rows, List.of())));
     }
 
+    /** A history counts as its table, by whose name it is erased. */
     private List<String> keptIn(Set<RowKey> rows, Traces traces) {
         return Stream.concat(existing(inEveryTable(rows)).stream().map(RowKey::table), traces.tables().stream())
+                .map(table -> TableKind.of(table) instanceof TableKind.History history ? history.table() : table)
                 .distinct()
                 .toList();
     }
@@ -202,11 +204,12 @@ final class Deletions {
         return RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure");
     }
 
-    /** The keys of an output's rows and of a watermark are the cluster's own. A derived table has a key only as long as its table does, or for that table's sake. */
+    /** The keys of an output's rows, a watermark and a fill are the cluster's own, and an index lists a key only while its table has it. A history outlasts its row. */
     private List<RowKey> inEveryTable(Set<RowKey> rows) {
         Catalog catalog = client.map().catalog();
         return catalog.tables().stream()
-                .filter(table -> !Outputs.isLog(table.name()) && !(table.kind() instanceof TableKind.Derived))
+                .filter(table -> !Outputs.isLog(table.name())
+                        && !(table.kind() instanceof TableKind.Index || table.kind() instanceof TableKind.Fill))
                 .filter(table -> !catalog.showsAClock(table.name()))
                 .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
                 .distinct()

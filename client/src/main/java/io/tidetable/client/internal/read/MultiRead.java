@@ -205,7 +205,10 @@ public final class MultiRead {
         if (!awaits(ticket)) return;
         int place = placeOf(ticket);
         foundFresh |= !exact && !stale;
-        rows.answer(place, rowEpoch, stale || !foundFresh, schema);
+        // An exact read waits for no update, so it cannot lift the doubt of an owner that could not vouch for the
+        // account's updates.
+        boolean doubted = exact && rows.stale(place) && options.updates() == ReadOptions.Updates.OWN_OR_STALE;
+        rows.answer(place, rowEpoch, stale || doubted || !foundFresh, schema);
         try {
             if (bytes != null) rows.fill(place, bytes, from, length);
             if (bytes != null && watcher != null) watcher.accept(rows, place);

@@ -3,6 +3,8 @@ package io.tidetable.client.internal.update;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
 import io.tidetable.client.Query;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.ReadSet;
@@ -13,6 +15,7 @@ import io.tidetable.client.RowSet;
 import io.tidetable.client.Saved;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Selection;
+import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.client.internal.derived.DerivedReads;
 import io.tidetable.client.internal.net.Deadline;
@@ -21,16 +24,19 @@ import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.MultiRead;
 import io.tidetable.client.internal.read.ReadCall;
 import io.tidetable.client.internal.read.ReadLists;
+import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.scan.QueryCalls;
 import io.tidetable.client.internal.scan.QueryRunner;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.RowUpdate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -61,13 +67,23 @@ final class CallsInJob {
     }
 
     CompletableFuture<Long> moveTo(CompletableFuture<Long> found) {
-        return found.thenCompose(epoch -> observe(epoch).thenApply(revealed -> epoch));
+        return found.thenCompose(epoch -> shown(epoch, epoch));
+    }
+
+    /**
+     * Every read's answer leaves through here. A pool's caller gets it only once its epoch is revealed (R16), since that caller's next
+     * read may come through a node that knows nothing of this one.
+     */
+    private <T> CompletableFuture<T> shown(T answer, long epoch) {
+        CompletableFuture<Void> moved = observe(epoch);
+        return moved.equals(MOVED) ? CompletableFuture.completedFuture(answer) : moved.thenApply(revealed -> answer);
     }
 
     /** Moves the session to that epoch. A pool's session moves only once the epoch is revealed, or all its reads would wait for that. */
     private CompletableFuture<Void> observe(long epoch) {
         CompletableFuture<Void> revealed = options.pooled() ? lists.reveals().await(epoch) : MOVED;
-        if (!revealed.isDone()) return revealed.thenRun(() -> state.onRead(epoch));
+        if (!revealed.isDone() || revealed.isCompletedExceptionally())
+            return revealed.thenRun(() -> state.onRead(epoch));
         state.onRead(epoch);
         return MOVED;
     }
@@ -99,7 +115,8 @@ final class CallsInJob {
                 callsUnderWay.decrementAndGet();
             }
         };
-        return dispatcher.submit(call, deadline.left(), begin(async));
+        CompletableFuture<ReadResult> answer = dispatcher.submit(call, deadline.left(), begin(async));
+        return options.pooled() ? answer.thenCompose(read -> shown(read, read.epoch())) : answer;
     }
 
     CompletableFuture<RowSet> start(ReadSet reads, long leastEpoch, Deadline deadline, UnaryOperator<MultiRead> setUp) {
@@ -108,10 +125,7 @@ final class CallsInJob {
                     RefusedException.invalid("a read takes 1 to " + Limits.READ_KEYS + " keys, not " + reads.size()));
         return setUp.apply(new MultiRead(lists, reads, options))
                 .start(leastEpoch, deadline.left())
-                .thenApply(rows -> {
-                    var unused = observe(rows.epoch());
-                    return rows;
-                });
+                .thenCompose(rows -> shown(rows, rows.epoch()));
     }
 
     CompletableFuture<MultiReadResult> readAll(
@@ -176,8 +190,20 @@ final class CallsInJob {
                 asked,
                 keep,
                 state.leastEpoch(query.table()::equals));
-        var unused = observe(page.epoch());
-        return page;
+        return dispatcher.await(() -> shown(page, page.epoch()));
+    }
+
+    CompletableFuture<OutputPage> readOutput(
+            Tidetable client, String output, OutputCursor cursor, int limit, Duration wait, Deadline deadline) {
+        var reached = new AtomicLong();
+        // An update of any table may have made a record.
+        var reader = new OutputRead.Reader(
+                dispatcher,
+                state.leastEpoch(table -> true),
+                deadline,
+                epoch -> reached.accumulateAndGet(epoch, Math::max));
+        return OutputRead.start(client, reader, output, cursor, limit, wait)
+                .thenCompose(page -> shown(page, reached.get()));
     }
 
     DerivedReads derived(Deadline deadline) {

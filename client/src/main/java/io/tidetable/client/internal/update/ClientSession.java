@@ -26,7 +26,6 @@ import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.MultiRead;
 import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.client.internal.read.ReadLists;
-import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.watch.RowWatch;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
@@ -239,7 +238,7 @@ public final class ClientSession implements Session {
             try {
                 return read.apply(there.calls, deadline);
             } catch (RefusedException e) {
-                if (!first || !there.choosesAgain(tables)) throw e;
+                if (!first || !there.routing.hasLost(tables)) throw e;
             }
         }
     }
@@ -248,10 +247,7 @@ public final class ClientSession implements Session {
     public CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait) {
         return read(List.of(Outputs.PREFIX + output), (there, deadline) -> {
             if (jobId().isMain() && !there.jobId().isMain()) routing.jobs().mixEpochs();
-            // An update of any table may have made a record.
-            var reader = new OutputRead.Reader(
-                    there.dispatcher, there.state.leastEpoch(table -> true), deadline, there.state::onRead);
-            return OutputRead.start(there.routing.client(), reader, output, cursor, limit, wait);
+            return there.calls.readOutput(there.routing.client(), output, cursor, limit, wait, deadline);
         });
     }
 
@@ -359,14 +355,9 @@ public final class ClientSession implements Session {
                     else if (first
                             && there != null
                             && Futures.cause(failure) instanceof RefusedException
-                            && there.choosesAgain(tables)) attempt(tables, step, deadline, false, result);
+                            && there.routing.hasLost(tables)) attempt(tables, step, deadline, false, result);
                     else result.completeExceptionally(Futures.cause(failure));
                 });
-    }
-
-    /** A pool's server chooses the job itself, since it must know whose epochs it passes on. */
-    private boolean choosesAgain(List<String> tables) {
-        return !options.pooled() && routing.hasLost(tables);
     }
 
     private <T> CompletableFuture<T> inJobOf(List<String> tables, Deadline deadline, Step<T> step) {

@@ -68,7 +68,8 @@ public final class EpochTicks {
         var unused = dispatcher
                 .submit(question.taking(Duration.ofNanos(intervalNanos)), patience, false)
                 .whenComplete((answer, failure) -> {
-                    if (failure == null) onAnswer(answer.epoch(), false);
+                    // Until the epoch is revealed, a pool's watch would read the one before.
+                    if (failure == null) later(answer.revealedInNanos(), () -> onAnswer(answer.epoch(), false));
                     else later(dispatcher.closed() ? 0 : endNanos - System.nanoTime(), () -> onAnswer(0, true));
                 });
     }

@@ -144,11 +144,11 @@ class RecipesTest {
             redis.setSoTimeout(30_000);
             redis.getOutputStream()
                     .write(
-                            "READONLY\r\nHGET viewers:ann history\r\nHGET viewers:new history\r\nHGETALL viewers:new\r\nHGET videos:v1 viewers\r\nQUIT\r\n"
+                            "MULTI\r\nHGET viewers:ann _stale\r\nHGET viewers:ann history\r\nHGET viewers:new history\r\nHGETALL viewers:new\r\nHGET videos:v1 viewers\r\nEXEC\r\nQUIT\r\n"
                                     .getBytes(UTF_8));
             assertThat(new String(redis.getInputStream().readAllBytes(), UTF_8)
                             .lines()
-                            .filter(line -> !line.matches("[$*+].*")))
+                            .filter(line -> !line.matches("[$*+].*|true|false")))
                     .containsExactly("[\"é\\\"\",\"v1\"]", "[]", "history", "[]", "1");
         }
     }
