@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param order a field's name, with a minus before it for descending order
  * @param chosenFields empty for all of them
  * @param synced whether an ordered answer must show everything acknowledged so far, as an unordered one always does
- * @param byIndex whether an index must answer it
+ * @param byIndex whether an index must answer the first of the tests
  */
 public record Query(
         String table,
@@ -76,7 +76,9 @@ public record Query(
      * page, and is one of the session's reads, as a query with an order is. It is refused if the index cannot answer it.
      */
     public Query by(String test) {
-        return new Query(table, where, keyPrefix, order, limit, chosenFields, cursor, synced, true).where(test);
+        List<Where> tests =
+                Stream.concat(Stream.of(Where.parse(test)), where.stream()).toList();
+        return new Query(table, tests, keyPrefix, order, limit, chosenFields, cursor, synced, true);
     }
 
     public Query keyPrefix(byte[] prefix) {

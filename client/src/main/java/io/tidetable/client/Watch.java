@@ -27,7 +27,7 @@ public interface Watch extends AutoCloseable {
     record Event(long epoch, boolean stale, List<Change> changes) {}
 
     /**
-     * Completes on the client's thread. Ask again only after that. The first call fails as any read does. A later one fails only if
+     * Completes on the client's thread. Ask again only after that, or after ending the future yourself, as by a timeout, which loses no change. The first call fails as any read does. A later one fails only if
      * no retry can help, as when the table has been dropped or the watch closed.
      */
     CompletableFuture<Event> nextAsync();

@@ -9,7 +9,9 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -83,13 +85,7 @@ class CursorTest {
                             .map(name -> new Catalog.Table(name, FakeCluster.ROW_FIELDS, 0))
                             .toList(),
                     List.of());
-            cluster.script = got -> {
-                if (got.request() instanceof Request.Query scan)
-                    got.reply(
-                            id -> isKept(scan.at()) ? slice(scan) : new Reply.Refused(id, Refusal.EPOCH_GONE, "gone"));
-                else if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
-                else got.reply(id -> new Reply.AtEpoch(id, EPOCH));
-            };
+            cluster.script = CursorTest::answerKeptEpochs;
             Tidetable client = cluster.connect();
             long cursor = client.list("t1", row -> true, 3, Listing.NO_CURSOR).cursor();
 
@@ -101,6 +97,41 @@ class CursorTest {
                     assertThatThrownBy(() -> client.list(table, row -> true, 3, cursor))
                             .hasMessageContaining("another table");
         }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCursorFitsNoOtherFilter() throws IOException {
+        try (FakeCluster cluster = new FakeCluster()) {
+            cluster.epoch.set(EPOCH);
+            cluster.catalog = RevisedRules.under(Format.V9, cluster.catalog);
+            cluster.script = CursorTest::answerKeptEpochs;
+            Session session = cluster.connect().session();
+            Query all = Query.of("t").limit(3);
+            Query filtered = all.where("count>1").where("banned:false");
+            long cursor = session.query(filtered).cursor();
+
+            assertThat(session.query(all.where("banned:false")
+                                    .where("count>1")
+                                    .limit(5)
+                                    .after(cursor))
+                            .rows())
+                    .isNotEmpty();
+            for (Query other : List.of(
+                    all,
+                    all.where("count>1"),
+                    all.where("count>1").where("banned:true"),
+                    all.where("count>=1").where("banned:false"),
+                    filtered.keyPrefix(new byte[] {'k'})))
+                assertThatThrownBy(() -> session.query(other.after(cursor))).hasMessageContaining("same filter");
+        }
+    }
+
+    private static void answerKeptEpochs(FakeCluster.Got got) {
+        if (got.request() instanceof Request.Query scan)
+            got.reply(id -> isKept(scan.at()) ? slice(scan) : new Reply.Refused(id, Refusal.EPOCH_GONE, "gone"));
+        else if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
+        else got.reply(id -> new Reply.AtEpoch(id, EPOCH));
     }
 
     /** Other listings have pinned each of the last hundred epochs. */

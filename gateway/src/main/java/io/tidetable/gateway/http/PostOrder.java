@@ -2,15 +2,16 @@ package io.tidetable.gateway.http;
 
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one connection's pipelined posts to a stream share an epoch, with the answers that they would get one at a time.
- * A post that continues the one before it is sent right behind that. Any other waits for the earlier ones' answers.
+ * A post that continues the one before it is sent right behind that. Any other waits for the earlier ones' answers. That includes a post to
+ * another stream, since an epoch folds its streams in the order of their names.
  */
 final class PostOrder {
     private static final long NOT_SENT = -1;
@@ -21,28 +22,27 @@ final class PostOrder {
      * @param sent the offset after the post, once it is on its way
      * @param ended completes once it and all before it have their answers
      */
-    private record Progress(CompletableFuture<Long> sent, CompletableFuture<Void> ended) {
-        static final Progress NONE =
-                new Progress(CompletableFuture.completedFuture(NOT_SENT), CompletableFuture.completedFuture(null));
+    private record Progress(@Nullable Stream stream, CompletableFuture<Long> sent, CompletableFuture<Void> ended) {
+        static final Progress NONE = new Progress(
+                null, CompletableFuture.completedFuture(NOT_SENT), CompletableFuture.completedFuture(null));
     }
 
-    private final Map<Stream, Progress> last = new ConcurrentHashMap<>();
+    private Progress last = Progress.NONE;
 
-    /** Call in the order of the requests. */
+    /** Call in the order of the requests, on the connection's thread. */
     Turn next(Optional<String> job, Route.SendEvents post) {
         return new Turn(new Stream(job, post.source(), post.stream()));
     }
 
-    /** One post's place in its stream. Any thread. */
+    /** One post's place on its connection. Any thread. */
     final class Turn {
-        private final Stream stream;
-        private final Progress own = new Progress(new CompletableFuture<>(), new CompletableFuture<>());
+        private final Progress own;
         private final Progress before;
 
         private Turn(Stream stream) {
-            this.stream = stream;
-            Progress earlier = last.put(stream, own);
-            before = earlier == null ? Progress.NONE : earlier;
+            own = new Progress(stream, new CompletableFuture<>(), new CompletableFuture<>());
+            before = last;
+            last = own;
         }
 
         /** Sends the offsets {@code from} up to {@code to}, when the posts before allow it. */
@@ -53,7 +53,7 @@ final class PostOrder {
                 return answer;
             };
             Supplier<CompletableFuture<T>> afterwards = () -> before.ended.thenCompose(_ -> now.get());
-            return before.sent.thenCompose(reached -> reached != from
+            return before.sent.thenCompose(reached -> reached != from || !Objects.equals(before.stream, own.stream)
                     ? afterwards.get()
                     // It may overtake an earlier post that has to be tried again.
                     : now.get()
@@ -64,10 +64,7 @@ final class PostOrder {
         /** Call when the post has its answer, whether it was sent or not. */
         void end() {
             own.sent.complete(NOT_SENT);
-            var _ = before.ended.thenRun(() -> {
-                last.remove(stream, own);
-                own.ended.complete(null);
-            });
+            var _ = before.ended.thenRun(() -> own.ended.complete(null));
         }
     }
 

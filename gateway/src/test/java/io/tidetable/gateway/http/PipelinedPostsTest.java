@@ -1,6 +1,7 @@
 package io.tidetable.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Refusal;
@@ -9,6 +10,7 @@ import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -16,10 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** P6: the posts of one pipeline share an epoch, and get the answers that they would get one at a time. */
+/** P6: a pipeline's posts to one stream share an epoch, and all get the answers that they would get one at a time. */
 class PipelinedPostsTest {
     private static final int POSTS = 20;
 
@@ -32,9 +32,8 @@ class PipelinedPostsTest {
         gateway.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void allAreSentBeforeAnyHasCommitted(boolean oneStream) throws IOException {
+    @Test
+    void allOfOneStreamAreSentBeforeAnyHasCommitted() throws IOException {
         AtomicInteger arrived = new AtomicInteger();
         var all = new CompletableFuture<Boolean>().completeOnTimeout(false, 20, TimeUnit.SECONDS);
         gateway.node.interceptor = request -> {
@@ -43,14 +42,32 @@ class PipelinedPostsTest {
             all.join();
             return new Reply.Committed(batch.id(), 2, batch.to(), List.of());
         };
-        String posts = IntStream.range(0, POSTS)
-                .mapToObj(n -> oneStream ? post("s", n, "{}") : post("s" + n, 0, "{}"))
-                .collect(Collectors.joining());
+        String posts =
+                IntStream.range(0, POSTS).mapToObj(n -> post("s", n, "{}")).collect(Collectors.joining());
 
         assertThat(statuses(posts)).hasSize(POSTS).containsOnly(200);
         assertThat(gateway.node.received(Request.Produce.class).subList(0, POSTS))
                 .extracting(batch -> batch.stream() + "@" + batch.from())
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void oneToAnotherStreamCountsAsLagButIsSentOnlyOnceTheOneBeforeHasCommitted() throws IOException {
+        List<String> committed = new CopyOnWriteArrayList<>();
+        AtomicInteger tries = new AtomicInteger();
+        gateway.node.interceptor = request -> {
+            if (!(request instanceof Request.Produce batch)) return null;
+            if (batch.stream().equals("web") && tries.incrementAndGet() < 4)
+                return new Reply.Refused(batch.id(), Refusal.BUSY, "not yet");
+            if (committed.isEmpty())
+                await().until(() -> gateway.posted().waiting().size() == 3);
+            committed.add(batch.stream() + "@" + batch.from());
+            return null;
+        };
+
+        assertThat(statuses(post("web", 0, "{}") + post("app", 0, "{}") + post("web", 1, "{}")))
+                .containsExactly(200, 200, 200);
+        assertThat(committed).containsExactly("web@0", "app@0", "web@1");
     }
 
     @Test

@@ -29,6 +29,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -243,6 +246,42 @@ class HistoryAndIndexJobsTest {
         assertThat(session.query(Query.of("members").where("team:crowd").limit(500))
                         .rows())
                 .isNotEmpty();
+
+        session.update(Update.of("members", "m7").set("email", "seven@example.com"));
+        for (String word : List.of("by", "where"))
+            assertThat(get("members/rows?where=team:crowd&" + word + "=email:seven@example.com")
+                            .body
+                            .findValuesAsString("key"))
+                    .containsExactly("m7");
+        assertThat(redis("TT.QUERY", "members", "WHERE", "team:crowd", "BY", "email:seven@example.com"))
+                .contains("m7");
+        assertThat(refusal("members/rows?where=email:seven@example.com&by=score:1"))
+                .contains("[email, team]");
+    }
+
+    /** As in a work queue, rows gain and lose the value in every epoch. */
+    @Test
+    void aLookupEndsWhileItsSessionUpdatesTheRowsThatItFinds() {
+        Session session = members.client().session();
+        IntConsumer join = number -> {
+            session.update(Update.of("members", "q" + number % 500).set("email", "queue@example.com"));
+            session.update(Update.of("members", "q" + (number + 490) % 500).set("email", ""));
+        };
+        IntStream.range(0, 10).forEach(join);
+        var ended = new AtomicBoolean();
+        var updating = CompletableFuture.runAsync(
+                () -> IntStream.iterate(10, _ -> !ended.get(), number -> number + 1)
+                        .forEach(join),
+                Thread::startVirtualThread);
+        try {
+            for (int i = 0; i < 5; i++)
+                assertThat(session.query(Query.of("members").by("email:queue@example.com"))
+                                .rows())
+                        .hasSizeBetween(10, 11);
+        } finally {
+            ended.set(true);
+            updating.join();
+        }
     }
 
     @ParameterizedTest

@@ -410,7 +410,8 @@ class ClientsAcrossJobsTest {
                             .rows())
                     .hasSize(1);
             assertThat(old.get(5).session().get(table, "moved").row()).hasToString("{\"sum\":3}");
-            assertThat(redis.hmget(table + ":moved", "sum", "_stale").getFirst()).isEqualTo("3");
+            assertThat(redis.hmget(table + ":moved", "sum", "_stale").getFirst())
+                    .isEqualTo("3");
         } finally {
             old.forEach(Tidetable::abort);
         }

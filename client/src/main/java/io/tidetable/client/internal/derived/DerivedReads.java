@@ -13,11 +13,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 
 /** The blocking calls of one read of a history or an index, in one job and for one session. */
-public record DerivedReads(Dispatcher dispatcher, Deadline deadline, Reader reader, KnownFacts known) {
+public record DerivedReads(
+        Dispatcher dispatcher, Deadline deadline, Reader reader, ExactReader exactReader, KnownFacts known) {
     @FunctionalInterface
     public interface Reader {
         /** Reads at an epoch that the session allows, and that is no older than this one. */
-        CompletableFuture<RowSet> read(ReadSet reads, long leastEpoch, ObjIntConsumer<RowSet> arrived);
+        CompletableFuture<RowSet> read(ReadSet reads, long leastEpoch);
+    }
+
+    @FunctionalInterface
+    public interface ExactReader {
+        /** Reads at just that epoch, which an earlier step has read. */
+        CompletableFuture<RowSet> read(ReadSet reads, long epoch, ObjIntConsumer<RowSet> arrived);
     }
 
     Topology topology() {
@@ -25,11 +32,12 @@ public record DerivedReads(Dispatcher dispatcher, Deadline deadline, Reader read
     }
 
     RowSet read(ReadSet reads, long leastEpoch) {
-        return read(reads, leastEpoch, (rows, place) -> {});
+        return dispatcher.await(() -> reader.read(reads, leastEpoch));
     }
 
-    RowSet read(ReadSet reads, long leastEpoch, ObjIntConsumer<RowSet> arrived) {
-        return dispatcher.await(() -> reader.read(reads, leastEpoch, arrived));
+    /** @throws io.tidetable.client.RefusedException EPOCH_GONE if a node no longer has that epoch */
+    RowSet readAt(ReadSet reads, long epoch, ObjIntConsumer<RowSet> arrived) {
+        return dispatcher.await(() -> exactReader.read(reads, epoch, arrived));
     }
 
     void fetchMap(long epoch) {

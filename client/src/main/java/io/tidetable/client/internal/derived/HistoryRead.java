@@ -44,6 +44,8 @@ public final class HistoryRead {
                 time = calls.timeOf(rows.epoch());
             } catch (RefusedException e) {
                 if (e.reason() != Refusal.EPOCH_GONE || calls.deadline().hasPassed()) throw e;
+                // That node is past this epoch. The read waits for its owner to get there too.
+                leastEpoch = rows.epoch() + 1;
                 continue;
             }
             boolean stale = rows.anyStale(0, rows.size());

@@ -22,12 +22,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a query from an index: reads the value's keys, and then those rows together with the keys again, at one epoch. */
+/** Answers a query from an index: reads the value's keys, and then those rows at the same epoch. */
 public final class IndexLookup {
     /** Why the index cannot answer, although a scan could. */
     public static final class Unanswered extends RuntimeException {
@@ -49,6 +48,9 @@ public final class IndexLookup {
     /** A new index's walk begins within so many epochs. */
     private static final int STARTING_EPOCHS = 3;
 
+    /** An epoch stays readable for about a second, so the rows' read seldom comes too late. */
+    private static final int TRIES = 3;
+
     private final DerivedReads calls;
     private final Query query;
     private final List<Condition> conditions;
@@ -66,17 +68,21 @@ public final class IndexLookup {
         value = keyOf(field, indexed.value());
     }
 
-    /** Empty unless the query has no order and no cursor, and tests an indexed field for a value other than its default. */
-    public static Optional<IndexLookup> of(DerivedReads calls, Query query, List<Condition> conditions, Schema shown) {
-        if (query.order().isPresent() || query.cursor() != Listing.NO_CURSOR) return Optional.empty();
+    /**
+     * One for each test of an indexed field for a value other than its default, or only for the test that {@link Query#by} has given.
+     * None if the query has an order or a cursor.
+     */
+    public static List<IndexLookup> of(DerivedReads calls, Query query, List<Condition> conditions, Schema shown) {
+        if (query.order().isPresent() || query.cursor() != Listing.NO_CURSOR) return List.of();
         Derivations derivations = calls.topology().map().catalog().derivations();
         return conditions.stream()
+                .limit(query.byIndex() ? 1 : conditions.size())
                 .filter(test -> test.comparison() == Condition.Comparison.EQUAL)
                 .filter(test -> derivations.isIndexed(
                         query.table(), shown.whole().fields().get(test.field()).name()))
                 .map(test -> new IndexLookup(calls, query, conditions, shown, test))
                 .filter(lookup -> IndexRows.covers(lookup.value.length))
-                .findFirst();
+                .toList();
     }
 
     private static byte[] keyOf(Catalog.Field field, byte[] packed) {
@@ -89,16 +95,30 @@ public final class IndexLookup {
     /** @throws Unanswered if the index is not filled yet, or the value has too many rows for it or for one page */
     public Listing answer(Predicate<Listing.Entry> keep, long leastEpoch) {
         long least = Math.max(leastEpoch, filledEpoch(leastEpoch));
-        var rowsOf = new Selection(query.table(), neededFields());
-        for (byte[] keys = {}; ; ) {
-            var reads = new ReadSet().add(Selection.all(index.name()), value);
-            for (byte[] key : IndexRows.keysIn(keys)) reads.add(rowsOf, key);
-            RowSet rows = calls.read(reads, least, IndexLookup::requireRoom);
-            byte[] now = keysIn(rows.row(0));
-            if (Arrays.equals(keys, now)) return page(reads, rows, keep);
-            keys = now;
-            least = rows.epoch();
+        for (int tries = 0; tries < TRIES; tries++) {
+            RowSet entry = calls.read(new ReadSet().add(Selection.all(index.name()), value), least);
+            try {
+                return pageOf(entry, keep);
+            } catch (RefusedException e) {
+                if (e.reason() != Refusal.EPOCH_GONE) throw e;
+                least = entry.epoch() + 1;
+            }
         }
+        throw new Unanswered(
+                Refusal.UNAVAILABLE, "the epoch of the index was gone each time before its rows had been read");
+    }
+
+    private Listing pageOf(RowSet entry, Predicate<Listing.Entry> keep) {
+        var rowsOf = new Selection(query.table(), neededFields());
+        var reads = new ReadSet();
+        for (byte[] key : IndexRows.keysIn(keysIn(entry.row(0)))) reads.add(rowsOf, key);
+        if (reads.size() == 0) return new Listing(entry.epoch(), List.of(), Listing.NO_CURSOR, entry.stale(0));
+        RowSet rows = calls.readAt(reads, entry.epoch(), IndexLookup::requireRoom);
+        return new Listing(
+                entry.epoch(),
+                matches(reads, rows, keep),
+                Listing.NO_CURSOR,
+                entry.stale(0) || rows.anyStale(0, rows.size()));
     }
 
     private long filledEpoch(long leastEpoch) {
@@ -149,9 +169,9 @@ public final class IndexLookup {
     }
 
     /** A listed row is missing if it has expired, and that has yet to reach the index. */
-    private Listing page(ReadSet reads, RowSet rows, Predicate<Listing.Entry> keep) {
+    private List<Listing.Entry> matches(ReadSet reads, RowSet rows, Predicate<Listing.Entry> keep) {
         List<Listing.Entry> found = new ArrayList<>();
-        for (int place = 1; place < rows.size(); place++) {
+        for (int place = 0; place < rows.size(); place++) {
             Row row = rows.row(place);
             byte[] key = reads.row(place).key();
             if (row == null || !hasPrefix(key) || !conditions.stream().allMatch(test -> Rows.passes(row, test)))
@@ -164,7 +184,7 @@ public final class IndexLookup {
                     Refusal.INVALID,
                     "%d rows match, and an index gives one page: raise the limit".formatted(found.size()));
         found.sort(Comparator.comparing(Listing.Entry::key, Arrays::compareUnsigned));
-        return new Listing(rows.epoch(), found, Listing.NO_CURSOR, rows.anyStale(0, rows.size()));
+        return found;
     }
 
     private boolean hasPrefix(byte[] key) {

@@ -45,6 +45,7 @@ public final class MultiRead {
 
     private @Nullable ObjIntConsumer<RowSet> watcher;
     private boolean failsApart;
+    private boolean fixesEpoch;
     private long deadlineNanos;
     private int pass = NOT_AWAITED;
     private long epoch;
@@ -79,14 +80,24 @@ public final class MultiRead {
         return this;
     }
 
+    /**
+     * It then reads at just the epoch that it starts with, and fails if that has gone. It continues an earlier read, whose stale mark
+     * the caller must add.
+     */
+    public MultiRead atJustThatEpoch() {
+        fixesEpoch = true;
+        foundFresh = true;
+        return this;
+    }
+
     /** Any thread. */
     public CompletableFuture<RowSet> start(long leastEpoch, Duration timeout) {
         RefusedException refusal = dispatcher.admit(reads.size());
         long now = System.nanoTime();
         deadlineNanos = now + timeout.toNanos();
         if (refusal != null) end(refusal);
-        else if (dispatcher.loop().inEventLoop()) beginPass(leastEpoch, false, now);
-        else dispatcher.loop().execute(() -> beginPass(leastEpoch, false, now));
+        else if (dispatcher.loop().inEventLoop()) beginPass(leastEpoch, fixesEpoch, now);
+        else dispatcher.loop().execute(() -> beginPass(leastEpoch, fixesEpoch, now));
         return result;
     }
 
@@ -221,7 +232,8 @@ public final class MultiRead {
 
     private void onFailure(long ticket, RefusedException failure) {
         if (!awaits(ticket)) return;
-        if (failure.reason() == Refusal.EPOCH_GONE && exact && deadlineNanos - System.nanoTime() > 0) epochGone = true;
+        if (failure.reason() == Refusal.EPOCH_GONE && exact && !fixesEpoch && deadlineNanos - System.nanoTime() > 0)
+            epochGone = true;
         else if (failsApart) rows.fail(placeOf(ticket), failure);
         else {
             end(failure);

@@ -13,6 +13,8 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.upgrade.RevisedRules;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,13 +28,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * Makes one page of a listing. Only the nodes' pin of its epoch is kept between pages, so any client can make the next.
  * The cursor has 53 bits, since some Redis clients hold it in a double, and a rounded one would leave rows out:
  *
  * <pre>
- * | the epoch's low bits, mixed with the job and the table: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 34 | the job's slot: 4 |
+ * | the epoch's low bits, mixed with the job, the table and the filter: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 34 | the job's slot: 4 |
  * </pre>
  *
  * So a page ends only at a multiple of {@link #step}.
@@ -43,6 +46,9 @@ public final class Lister {
     private static final int EPOCH_SHIFT = PLACE_BITS + SLOT_BITS;
     private static final int EPOCH_BITS = 15;
     private static final long EPOCH_MASK = (1 << EPOCH_BITS) - 1;
+    /** Flips a high bit of the epoch, so that a cursor without its filter names one far from the true one. */
+    private static final long HAS_FILTER = 1 << 8;
+
     private static final Duration LEASE = Duration.ofSeconds(60);
     /** A filter that few rows pass must not keep its caller waiting, so a page asks for no more rows after this time. */
     private static final Duration PAGE_TIME = Duration.ofSeconds(1);
@@ -53,6 +59,7 @@ public final class Lister {
     private static final int FIRST_PAGE_TRIES = 10;
 
     private final QueryCalls calls;
+    private final Query query;
     private final Topology topology;
     private final Schema table;
     private final Predicate<Listing.Entry> keep;
@@ -73,6 +80,7 @@ public final class Lister {
     private Lister(
             QueryCalls calls, Query query, Predicate<Listing.Entry> keep, Request.Query.At at, long epoch, long place) {
         this.calls = calls;
+        this.query = query;
         this.keep = keep;
         this.epoch = epoch;
         this.place = place;
@@ -104,8 +112,7 @@ public final class Lister {
         if ((cursor & (1 << SLOT_BITS) - 1) != slot(calls))
             throw new RefusedException(
                     Refusal.EPOCH_GONE, "this cursor is from a listing of another job: start again without a cursor");
-        long epoch = resume(
-                calls, (cursor >>> EPOCH_SHIFT) ^ salt(calls, calls.topology().table(query.table())));
+        long epoch = resume(calls, (cursor >>> EPOCH_SHIFT) ^ salt(calls, query));
         var pinned = new Request.Query.Pinned(Request.Pin.ofListings(epoch));
         return new Lister(calls, query, keep, pinned, epoch, place).fill(query.limit());
     }
@@ -155,13 +162,28 @@ public final class Lister {
     }
 
     /**
-     * With this, a cursor of another table, or of a removed job that had this slot, names an epoch that is most unlikely to be kept. The
+     * With this, a cursor of another table or filter, or of a removed job that had this slot, names an epoch that is most unlikely to be kept. The
      * table's number is reversed, so that the epoch is far from the true one: by a multiple of 512 in a job of 64 tables.
      */
-    private static long salt(QueryCalls calls, Schema table) {
-        long job =
-                calls.dispatcher().view().job().isMain() ? 0 : calls.topology().cluster();
-        return (job ^ (Long.reverse(table.number()) >>> (Long.SIZE - EPOCH_BITS))) & EPOCH_MASK;
+    private static long salt(QueryCalls calls, Query query) {
+        Topology topology = calls.topology();
+        long job = calls.dispatcher().view().job().isMain() ? 0 : topology.cluster();
+        long table = Long.reverse(topology.table(query.table()).number()) >>> (Long.SIZE - EPOCH_BITS);
+        // While 0.9.0's ports may serve, a listing's next page may come from one of them.
+        long filter = RevisedRules.holdIn(topology.map().catalog()) ? saltOfFilter(query) : 0;
+        return (job ^ table ^ filter) & EPOCH_MASK;
+    }
+
+    /** It is 0 only without a filter, and the order of the tests does not matter. */
+    private static long saltOfFilter(Query query) {
+        if (query.where().isEmpty() && query.keyPrefix().length == 0) return 0;
+        var checksum = new CRC32C();
+        query.where().stream()
+                .map(test -> test.field() + " " + test.comparison().name() + " " + test.value() + "\0")
+                .sorted()
+                .forEach(test -> checksum.update(test.getBytes(StandardCharsets.UTF_8)));
+        checksum.update(query.keyPrefix());
+        return checksum.getValue() | HAS_FILTER;
     }
 
     /** How many ranks one value of the cursor covers: 1 up to 4 partitions, and 1,024 with 4,096. */
@@ -207,7 +229,7 @@ public final class Lister {
     }
 
     private long cursor() {
-        return ((epoch & EPOCH_MASK) ^ salt(calls, table)) << EPOCH_SHIFT | (place / step) << SLOT_BITS | slot(calls);
+        return ((epoch & EPOCH_MASK) ^ salt(calls, query)) << EPOCH_SHIFT | (place / step) << SLOT_BITS | slot(calls);
     }
 
     /** Returns whether the page has room for more. */
@@ -290,6 +312,6 @@ public final class Lister {
     private static RefusedException gone() {
         return new RefusedException(
                 Refusal.EPOCH_GONE,
-                "this listing's epoch is no longer kept, or the cursor is from another table: start again without a cursor");
+                "this listing's epoch is no longer kept, or the cursor is from another table or filter: start again without a cursor, and repeat the same filter for every page");
     }
 }

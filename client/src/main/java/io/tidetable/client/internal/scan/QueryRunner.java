@@ -11,7 +11,6 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.kind.TableKind;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -62,11 +61,9 @@ public final class QueryRunner {
     private static Listing byKnownSchema(
             QueryCalls calls, DerivedReads derived, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
         LongSupplier acknowledged = () -> Math.max(leastEpoch, acknowledgedEpoch(calls, query.table()));
-        Optional<IndexLookup> lookup = lookUp(calls, derived, query);
-        if (lookup.isPresent()) {
+        for (IndexLookup lookup : lookUp(calls, derived, query)) {
             try {
-                return lookup.get()
-                        .answer(keep, query.byIndex() && !query.synced() ? leastEpoch : acknowledged.getAsLong());
+                return lookup.answer(keep, query.byIndex() && !query.synced() ? leastEpoch : acknowledged.getAsLong());
             } catch (IndexLookup.Unanswered e) {
                 if (query.byIndex()) throw e.refusal();
             }
@@ -75,26 +72,27 @@ public final class QueryRunner {
         return TopQuery.answer(calls, query, query.synced() ? acknowledged.getAsLong() : leastEpoch);
     }
 
-    private static Optional<IndexLookup> lookUp(QueryCalls calls, DerivedReads derived, Query query) {
-        Supplier<Optional<IndexLookup>> find = () -> {
+    private static List<IndexLookup> lookUp(QueryCalls calls, DerivedReads derived, Query query) {
+        Supplier<List<IndexLookup>> find = () -> {
             ResolvedQuery resolved = ResolvedQuery.of(query, calls.topology());
             return IndexLookup.of(derived, query, resolved.selection().where(), resolved.shown());
         };
-        Optional<IndexLookup> known = find.get();
-        if (known.isPresent() || !query.byIndex()) return known;
+        List<IndexLookup> known = find.get();
+        if (!known.isEmpty() || !query.byIndex()) return known;
         // A deploy may have added the index.
         calls.fetchMap(0);
-        return Optional.of(find.get()
-                .orElseThrow(() -> RefusedException.invalid(
-                        "by takes FIELD:VALUE, with a value that is neither empty nor 0, and goes with no order or cursor. The indexed fields of '%s' are %s"
-                                .formatted(
-                                        query.table(),
-                                        calls.topology()
-                                                .map()
-                                                .catalog()
-                                                .derivations()
-                                                .indexed()
-                                                .getOrDefault(query.table(), List.of())))));
+        List<IndexLookup> found = find.get();
+        if (!found.isEmpty()) return found;
+        throw RefusedException.invalid(
+                "by takes FIELD:VALUE, with a value that is neither empty nor 0, and goes with no order or cursor. The indexed fields of '%s' are %s"
+                        .formatted(
+                                query.table(),
+                                calls.topology()
+                                        .map()
+                                        .catalog()
+                                        .derivations()
+                                        .indexed()
+                                        .getOrDefault(query.table(), List.of())));
     }
 
     /** An epoch that shows all that has been acknowledged for the table. The newest will do, unless updates of the table wait. */

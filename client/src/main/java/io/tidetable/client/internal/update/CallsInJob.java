@@ -75,8 +75,7 @@ final class CallsInJob {
      * read may come through a node that knows nothing of this one.
      */
     private <T> CompletableFuture<T> shown(T answer, long epoch) {
-        CompletableFuture<Void> moved = observe(epoch);
-        return moved.equals(MOVED) ? CompletableFuture.completedFuture(answer) : moved.thenApply(revealed -> answer);
+        return observe(epoch).thenApply(revealed -> answer);
     }
 
     /** Moves the session to that epoch. A pool's session moves only once the epoch is revealed, or all its reads would wait for that. */
@@ -210,8 +209,9 @@ final class CallsInJob {
         return new DerivedReads(
                 dispatcher,
                 deadline,
-                (reads, least, arrived) -> start(
-                        reads, Math.max(least, state.leastEpoch(reads)), deadline, read -> read.watchedBy(arrived)),
+                (reads, least) -> start(reads, Math.max(least, state.leastEpoch(reads)), deadline, read -> read),
+                (reads, epoch, arrived) -> start(
+                        reads, epoch, deadline, read -> read.atJustThatEpoch().watchedBy(arrived)),
                 lists.known());
     }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -21,11 +22,17 @@ public final class EpochTicks {
 
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private record Waiter(long epoch, int rows, CompletableFuture<Long> tick) {}
+    /** Telling a watch that its turn is late takes no read, so many more fit into a step. */
+    private static final int LATE_PER_STEP = 1024;
+
+    private record Waiter(long epoch, int rows, boolean impatient, CompletableFuture<OptionalLong> tick) {}
+
+    private record Due(Waiter waiter, long sinceNanos) {}
 
     private final Dispatcher dispatcher;
     private final List<Waiter> waiting = new ArrayList<>();
-    private final Queue<Waiter> due = new ArrayDeque<>();
+    private final Queue<Due> impatient = new ArrayDeque<>();
+    private final Queue<Due> patient = new ArrayDeque<>();
     private long newest;
     private boolean asking;
     private boolean waking;
@@ -34,13 +41,29 @@ public final class EpochTicks {
         this.dispatcher = dispatcher;
     }
 
-    /** Gives the newest known epoch once that is a later one, or after about an interval without any. Never fails. */
-    synchronized CompletableFuture<Long> after(long epoch, int rows) {
-        var waiter = new Waiter(epoch, rows, new CompletableFuture<>());
-        if (epoch < newest) due.add(waiter);
+    /**
+     * Gives the newest known epoch once that is a later one, or after about an interval without any. Never fails.
+     *
+     * @param impatient whether to get no epoch, and so leave the queue, if other watches then hold this one up for an interval
+     */
+    synchronized CompletableFuture<OptionalLong> after(long epoch, int rows, boolean impatient) {
+        var waiter = new Waiter(epoch, rows, impatient, new CompletableFuture<>());
+        if (epoch < newest) enqueue(waiter, System.nanoTime());
         else waiting.add(waiter);
         goOn();
         return waiter.tick;
+    }
+
+    private boolean enqueue(Waiter waiter, long now) {
+        return (waiter.impatient ? impatient : patient).add(new Due(waiter, now));
+    }
+
+    /** The queue whose first watch has waited longer. It is empty only if both are. */
+    private Queue<Due> nextInTurn() {
+        if (impatient.isEmpty()) return patient;
+        return patient.isEmpty() || impatient.element().sinceNanos - patient.element().sinceNanos < 0
+                ? impatient
+                : patient;
     }
 
     /** The task does not run once the client is closed. */
@@ -53,7 +76,7 @@ public final class EpochTicks {
     }
 
     private void goOn() {
-        if (!waking && !due.isEmpty()) {
+        if (!waking && !nextInTurn().isEmpty()) {
             waking = true;
             later(STEP_NANOS, this::wakeSome);
         }
@@ -77,23 +100,31 @@ public final class EpochTicks {
     private synchronized void onAnswer(long epoch, boolean wakesAll) {
         asking = false;
         newest = Math.max(newest, epoch);
-        waiting.removeIf(waiter -> (wakesAll || waiter.epoch < newest) && due.add(waiter));
+        long now = System.nanoTime();
+        waiting.removeIf(waiter -> (wakesAll || waiter.epoch < newest) && enqueue(waiter, now));
         goOn();
     }
 
     private void wakeSome() {
         List<Waiter> woken = new ArrayList<>();
-        long epoch;
+        List<Waiter> late = new ArrayList<>();
+        OptionalLong epoch;
         synchronized (this) {
-            for (int rows = 0; rows < ROWS_PER_STEP && !due.isEmpty(); ) {
-                rows += due.element().rows;
-                woken.add(due.remove());
+            for (int rows = 0; rows < ROWS_PER_STEP && !nextInTurn().isEmpty(); ) {
+                Waiter next = nextInTurn().remove().waiter;
+                rows += next.rows;
+                woken.add(next);
             }
-            epoch = newest;
+            long lateNanos = System.nanoTime() - dispatcher.view().topology().intervalNanos();
+            while (late.size() < LATE_PER_STEP
+                    && !impatient.isEmpty()
+                    && impatient.element().sinceNanos - lateNanos < 0) late.add(impatient.remove().waiter);
+            epoch = OptionalLong.of(newest);
             waking = false;
             goOn();
         }
         woken.forEach(waiter -> waiter.tick.complete(epoch));
+        late.forEach(waiter -> waiter.tick.complete(OptionalLong.empty()));
     }
 
     /** The event loop's own timer would drop the task when the client closes, and the watches would wait for ever. */

@@ -40,9 +40,17 @@ final class RowDigests {
         return changed;
     }
 
+    /** That place then counts as changed at the next call. */
+    void forget(int place) {
+        last[place] = null;
+    }
+
+    /** A default is packed as a zero byte, and some reads leave out the defaults at a row's end. So zeros at the end do not count. */
     private static byte[] digest(RowSet rows, int place) {
+        int end = rows.end(place);
+        while (end > rows.start(place) && rows.bytes()[end - 1] == 0) end--;
         MessageDigest sha = SHA_256.get();
-        sha.update(rows.bytes(), rows.start(place), rows.end(place) - rows.start(place));
+        sha.update(rows.bytes(), rows.start(place), end - rows.start(place));
         return sha.digest();
     }
 

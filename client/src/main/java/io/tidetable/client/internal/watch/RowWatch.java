@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads its rows once for each epoch, until some have changed. Each step follows the last, so only {@link #close} runs beside one. */
+/** Reads its rows once for each epoch, until some have changed. Each step follows the last. Only the calls run beside one, and they then leave its state alone. */
 public final class RowWatch implements Watch {
     /** One read of all the rows, in the job that has them. */
     public record Look(JobId job, EpochTicks ticks, RowSet rows) {}
@@ -28,18 +28,23 @@ public final class RowWatch implements Watch {
         }
     }
 
+    /** An event, and the position that holds again if the caller has not taken it. */
+    private record Offer(Event event, @Nullable Position before) {}
+
     private final ReadSet reads;
     private final Dispatcher dispatcher;
     private final Supplier<CompletableFuture<Look>> reader;
     private final RowDigests digests;
-    private volatile CompletableFuture<Event> awaited = CompletableFuture.completedFuture(null);
     private volatile boolean closed;
+
+    /** The last call's future. Its holder may end it too, as by a timeout. */
+    private volatile CompletableFuture<Event> awaited = CompletableFuture.completedFuture(null);
+
+    private boolean stepping;
+    private @Nullable Offer offer;
 
     /** Null until the first read. */
     private @Nullable Position position;
-
-    /** A read that was still open when the rows were reported stale. */
-    private @Nullable CompletableFuture<Look> overdue;
 
     /** It may be ahead of the rows' epoch, whose owners would otherwise be asked without a pause. */
     private long lastTick;
@@ -54,16 +59,34 @@ public final class RowWatch implements Watch {
         digests = new RowDigests(reads.size());
     }
 
-    /** The caller gets a copy, since cancelling the future itself would leave a step running beside the next call's. */
     @Override
     public CompletableFuture<Event> nextAsync() {
-        if (!awaited.isDone()) throw new IllegalStateException("the watch's last event has not come yet");
-        CompletableFuture<Event> event = new CompletableFuture<>();
-        awaited = event;
+        var event = new CompletableFuture<Event>();
+        boolean starts;
+        synchronized (this) {
+            if (!awaited.isDone()) throw new IllegalStateException("the watch's last event has not come yet");
+            starts = !stepping;
+            if (offer != null && !wasTaken(offer.event)) takeBack(offer);
+            offer = null;
+            awaited = event;
+            stepping = true;
+        }
         if (closed) close();
-        else if (position == null || overdue != null) look(event);
-        else lookAtNextEpoch(position, event);
-        return event.copy();
+        else if (starts && position == null) look();
+        else if (starts) lookAtNextEpoch(Objects.requireNonNull(position));
+        return event;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean wasTaken(Event offered) {
+        return !awaited.isCompletedExceptionally() && awaited.join() == offered;
+    }
+
+    /** The event itself may be old by now, so the next read finds its changes again. */
+    private void takeBack(Offer missed) {
+        missed.event.changes().forEach(change -> digests.forget(change.place()));
+        position = missed.before;
+        lastTick = 0;
     }
 
     @Override
@@ -77,42 +100,44 @@ public final class RowWatch implements Watch {
         awaited.completeExceptionally(RefusedException.invalid("the watch has been closed"));
     }
 
-    private void lookAtNextEpoch(Position from, CompletableFuture<Event> event) {
+    /** Silence means that the rows are fresh. So the caller hears otherwise once the wait for a turn, or the read, has taken an interval. */
+    private void lookAtNextEpoch(Position from) {
         var unused = from.ticks
-                .after(Math.max(from.epoch, lastTick), reads.size())
+                .after(Math.max(from.epoch, lastTick), reads.size(), !from.stale)
                 .thenAccept(tick -> {
-                    lastTick = tick;
-                    if (!closed) look(event);
+                    if (closed) return;
+                    if (tick.isEmpty()) moveTo(from.asStale(), List.of());
+                    else {
+                        lastTick = tick.getAsLong();
+                        look();
+                    }
                 });
     }
 
-    private void look(CompletableFuture<Event> event) {
-        CompletableFuture<Look> read = Objects.requireNonNullElseGet(
-                overdue, () -> CompletableFuture.completedFuture(reader).thenCompose(Supplier::get));
-        overdue = null;
+    private void look() {
         Position before = position;
+        CompletableFuture<Look> read = CompletableFuture.completedFuture(reader).thenCompose(Supplier::get);
         var settled = new AtomicBoolean();
-        // Silence means that the rows are fresh, so the caller must not wait for the read's whole timeout to hear
-        // otherwise.
         Future<?> patience = before == null || before.stale || read.isDone()
                 ? CompletableFuture.completedFuture(null)
                 : before.ticks.afterAnInterval(() -> {
+                    // The read is dropped, since the session may have moved past it by the caller's next call.
                     if (settled.getAndSet(true)) return;
-                    overdue = read;
-                    moveTo(before.asStale(), List.of(), event);
+                    lastTick = 0;
+                    moveTo(before.asStale(), List.of());
                 });
         var unused = read.whenComplete((look, failure) -> {
             if (settled.getAndSet(true)) return;
             patience.cancel(false);
-            if (failure == null) onRows(look, event);
-            else onFailure(Futures.cause(failure), event);
+            if (failure == null) onRows(look);
+            else onFailure(Futures.cause(failure));
         });
     }
 
-    private void onRows(Look look, CompletableFuture<Event> event) {
+    private void onRows(Look look) {
         Position before = position;
         if (before != null && !before.job.equals(look.job)) {
-            event.completeExceptionally(RefusedException.invalid(
+            fail(RefusedException.invalid(
                     "the rows now belong to job '" + look.job.name() + "', which has other epochs: start a new watch"));
             return;
         }
@@ -120,13 +145,13 @@ public final class RowWatch implements Watch {
         List<Change> changes = digests.takeChanges(rows).stream()
                 .map(place -> new Change(place, reads.row(place), rows.row(place)))
                 .toList();
-        moveTo(new Position(look.job, look.ticks, rows.epoch(), rows.anyStale(0, rows.size())), changes, event);
+        moveTo(new Position(look.job, look.ticks, rows.epoch(), rows.anyStale(0, rows.size())), changes);
     }
 
-    private void onFailure(Throwable failure, CompletableFuture<Event> event) {
+    private void onFailure(Throwable failure) {
         Position before = position;
-        if (before == null || dispatcher.closed() || !passes(failure)) event.completeExceptionally(failure);
-        else moveTo(before.asStale(), List.of(), event);
+        if (before == null || dispatcher.closed() || !passes(failure)) fail(failure);
+        else moveTo(before.asStale(), List.of());
     }
 
     private static boolean passes(Throwable failure) {
@@ -134,10 +159,27 @@ public final class RowWatch implements Watch {
                 && (Call.passes(refused.reason()) || refused.reason() == Refusal.EPOCH_GONE);
     }
 
-    private void moveTo(Position now, List<Change> changes, CompletableFuture<Event> event) {
-        boolean isNews = !changes.isEmpty() || position == null || position.stale != now.stale;
+    private void moveTo(Position now, List<Change> changes) {
+        Position before = position;
         position = now;
-        if (isNews) event.complete(new Event(now.epoch, now.stale, changes));
-        else lookAtNextEpoch(now, event);
+        if (!changes.isEmpty() || before == null || before.stale != now.stale) {
+            var event = new Event(now.epoch, now.stale, changes);
+            endSteps(new Offer(event, before)).complete(event);
+        } else if (isStillAwaited()) lookAtNextEpoch(now);
+    }
+
+    private void fail(Throwable failure) {
+        endSteps(null).completeExceptionally(failure);
+    }
+
+    private synchronized CompletableFuture<Event> endSteps(@Nullable Offer made) {
+        stepping = false;
+        offer = made;
+        return awaited;
+    }
+
+    private synchronized boolean isStillAwaited() {
+        stepping = !awaited.isDone();
+        return stepping;
     }
 }
