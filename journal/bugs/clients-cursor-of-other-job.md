@@ -9,6 +9,6 @@ Found by a model reading the code.
 **Cost:** The place has 34 bits in place of 38, so keys with nearly the same hash share a page more often.
 
 **Later:** A model testing the clients gave one table's cursor to another, and got the end of that table as if it were a whole listing. No bits are left, so the table's number is mixed into the epoch's highest bits.
-The wrong table then asks for an epoch far from the true one, which passes only if another listing holds just that epoch. The filter is not mixed in, since a caller may work out a threshold anew for each page.
+The wrong table then asks for an epoch far from the true one, which passes only if another listing holds just that epoch. The filter was left out at first, since a caller may work out a threshold anew for each page, and [is now mixed in too](admitted-cursor-forgets-filter.md).
 
 **Test:** `CursorTest`.

@@ -11,7 +11,7 @@ and any other waits for the earlier ones' answers. One that overtakes a retried 
 
 **Test:** `PipelinedPostsTest`.
 
-**Cost:** pipelined posts to different streams are folded in the order of the streams' names, like all events of one epoch, and no longer in the order of the requests.
+**Cost:** pipelined posts to different streams are folded in the order of the streams' names, like all events of one epoch, and no longer in the order of the requests. That was [a bug too](admitted-pipelined-posts-out-of-order.md), so such posts now take an epoch each.
 
 ## Posts that wait their turn
 
