@@ -45,4 +45,4 @@ None but the last was built, so the reasons are arguments and not measurements.
 ## The test that finds the next one
 
 `EveryCommandTest` takes its list from `COMMAND LIST`, and the port runs no command that is not listed. `EveryRouteTest` takes its list from the sealed type `Route`. Each fails until a new command has a sample,
-and runs every sample at a cut-off node and across three kinds of revocation. Their node is a fake, which copies the rule of `WitnessGate`. `WitnessTest` holds the real gate to that rule.
+and runs every sample at a cut-off node and across three kinds of revocation. Their node is a fake, which copies the rule of `WitnessGate`. `WitnessTest` holds the real gate to that rule, for each kind of `Request` on the client port that can be made for a pool.

@@ -14,6 +14,7 @@ import io.tidetable.wire.Projection;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Selection;
 import io.tidetable.wire.frame.ReadList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,6 +175,43 @@ class WitnessTest extends AccountScript {
         assertThat(replies).noneMatch(Reply.Row.class::isInstance);
     }
 
+    /** A new kind of request that can be made for a pool fails here until it has a sample. */
+    @Test
+    void aNodeWithoutAReadLeaseGivesAPoolNoRowsByAnyRequest() {
+        ReadOptions pooled = ReadOptions.PLAIN.forPool();
+        List<Request> samples = new ArrayList<>(List.of(
+                listedRead(pooled),
+                new Request.Query(
+                        0,
+                        new Request.Query.Recent(0, false),
+                        Selection.allOf(ACCOUNT.table(), false),
+                        List.of(partition(ACCOUNT)),
+                        new Request.Query.FromRank(0),
+                        10,
+                        true)));
+        for (ReadOptions.Copy copy : ReadOptions.Copy.values())
+            samples.add(new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0).with(pooled.from(copy)));
+        assertThat(samples.stream().<Class<?>>map(Object::getClass))
+                .hasSameElementsAs(Arrays.stream(Request.class.getPermittedSubclasses())
+                        .filter(Class::isRecord)
+                        .filter(type -> Arrays.stream(type.getRecordComponents())
+                                .anyMatch(part -> part.getType() == ReadOptions.class
+                                        || part.getName().equals("needsLease")))
+                        .toList());
+        for (Request sample : samples)
+            assertThat(givesRows(answer(former, sample))).as("%s", sample).isTrue();
+
+        removeAlive(former);
+        within(5, () -> !holdsReadLease(former));
+
+        for (Request sample : samples)
+            assertThat(givesRows(answer(former, sample))).as("%s", sample).isFalse();
+    }
+
+    private static boolean givesRows(Reply reply) {
+        return reply instanceof Reply.Rows listed ? listed.answered() > 0 : !(reply instanceof Reply.Refused);
+    }
+
     @Test
     void aNewControllerStillWaitsForTheLeaseOfANodeWhoseRemovalHasOnlySpreadNearly() {
         poolReads = false;
@@ -234,7 +272,7 @@ class WitnessTest extends AccountScript {
     private void assertNoReadLacksTheUpdate() {
         List<Reply> own = read(former, OWN);
         List<Reply> orStale = read(former, OWN.showing(ReadOptions.Updates.OWN_OR_STALE, SERVICE));
-        List<Reply> listed = askAs(former, SERVICE, listedRead());
+        List<Reply> listed = askAs(former, SERVICE, listedRead(OWN));
         List<Reply> settled = ask(former, settledEpoch());
         within(5, () -> !own.isEmpty() && !orStale.isEmpty() && !listed.isEmpty() && !settled.isEmpty());
 
@@ -244,13 +282,13 @@ class WitnessTest extends AccountScript {
         assertThat(settled).noneMatch(Reply.AtEpoch.class::isInstance);
     }
 
-    private Request listedRead() {
+    private Request listedRead(ReadOptions options) {
         byte[] head = new byte[ReadList.MAX_HEAD_BYTES];
         int end = ReadList.putHead(head, 0, 0, 0, false, ACCOUNT.bytes().length);
         return new Request.ReadRows(
                 0,
                 state.cluster(),
-                OWN,
+                options,
                 List.of(new Request.ReadTarget(ACCOUNT.table(), Projection.ALL)),
                 Packed.concat(Arrays.copyOf(head, end), ACCOUNT.bytes()));
     }
