@@ -6,11 +6,8 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Right;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Declarations;
-import io.tidetable.wire.DeployTimes;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.Derivations;
 import io.tidetable.wire.names.KeptHistory;
@@ -100,30 +97,8 @@ public final class TwoAccounts implements AutoCloseable {
         Stream<Catalog.Table> derived = Stream.of(
                         new TableKind.History("viewers").name(), new TableKind.Index("viewers", "note").name())
                 .map(name -> new Catalog.Table(name, List.of(), 0));
-        return new Catalog(
-                1,
-                Stream.concat(plain.tables().stream(), derived).toList(),
-                plain.sources(),
-                List.of(),
-                List.of(),
-                new Declarations(
-                        List.of(),
-                        0,
-                        Map.of(),
-                        Map.of(),
-                        Map.of(),
-                        Map.of(),
-                        Map.of(),
-                        Map.of(),
-                        Map.of(),
-                        Feeds.NONE,
-                        false,
-                        Map.of(),
-                        List.of(),
-                        Map.of(),
-                        derivations,
-                        false),
-                DeployTimes.NONE);
+        return new Catalog(1, Stream.concat(plain.tables().stream(), derived).toList(), plain.sources())
+                .declaring(draft -> draft.derivations = derivations);
     }
 
     @Override

@@ -287,15 +287,16 @@ class HistoryAndIndexJobsTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "club_"})
     void anErasureReportsATableWhoseHistoryOutlastsTheRow(String prefix) {
-        RowKey gus = RowKey.of(prefix + "members", "gus");
+        String key = prefix + "gus";
+        RowKey gus = RowKey.of(prefix + "members", key);
         Session session = members.client().session();
         session.update(Update.of(gus).set("email", "gus@example.com"));
         session.sync();
         session.update(Update.of(gus).delete());
-        members.run("update", prefix + "teams", "gus", "--set", "size=1").json();
+        members.run("update", prefix + "teams", key, "--set", "size=1").json();
 
         JsonNode erasure =
-                members.run("erase", prefix + "teams", "gus", "--no-wait").json();
+                members.run("erase", prefix + "teams", key, "--no-wait").json();
 
         assertThat(erasure.get("kept_in").values()).map(JsonNode::asString).containsExactly(gus.table());
         assertThat(session.history(gus).changes()).isNotEmpty();
