@@ -56,6 +56,8 @@ public interface KeyedFlow {
      * Lets a look-up in event time read a table that is a copy, or that a stage writes in the order of arrival. The record then sees the row as it is when the
      * watermark reaches the record, with any writes from after the record's time. Without this, a deploy refuses such a look-up,
      * though a rollback does not.
+     *
+     * <p>It also lets a fold in event time, and its table's timers in event time, read the fields of that table's {@link Window}s.
      */
     default KeyedFlow allowingLaterWrites() {
         throw new UnsupportedOperationException(getClass().getName() + " lacks allowingLaterWrites");
@@ -63,7 +65,8 @@ public interface KeyedFlow {
 
     /**
      * Declares a window over each key's records, whose fields go into that table. After {@link #inEventTime} it goes by the records'
-     * times and that clock, and otherwise by batch time. Its records are merged by their senders, and neither wait nor are ever too late.
+     * times and that clock, and otherwise by batch time. Its records are merged by their senders. One that comes after the window has
+     * left its step becomes a dead letter.
      *
      * <p>The window runs as the stages {@code NAME}, {@code NAME_slide} and {@code NAME_show}, and in event time as
      * three more whose names start with {@code NAME_ahead}. The job's own stages need other names. Records that are

@@ -6,6 +6,9 @@ import java.util.function.Predicate;
  * Fields of a table that sum up each key's recent records, and fall as time passes. See {@link KeyedFlow#window}. Each method but
  * {@link #where} declares an integer field of the table. Clients and other stages read, filter and rank it like any other, and only the
  * window writes it. A field that covers no record is 0. A window has up to 16 fields, and 4 of them may be quantiles.
+ *
+ * <p>A fold or timer in event time may read such a field only with {@link KeyedFlow#allowingLaterWrites}, since it would see another figure
+ * in a replay than it did live.
  */
 public interface Window {
     /** The same window, for declaring fields that cover only the records which pass the test. */

@@ -116,6 +116,21 @@ class HistoryTest {
         }
     }
 
+    @Test
+    void anExpiryIsDatedByItsDeadlineHoweverLateItIsRecorded() {
+        try (var job = new JobTester(BANS, Map.of("expires", "1"))) {
+            long deadline = job.update(ann().set("banned", true)).runEpoch().timeMillis() + 600_000;
+            job.advance(ofHours(1)).runEpoch();
+
+            assertThat(job.rowAsOf("viewers", "ann", deadline - 1)).isPresent();
+            assertThat(job.rowAsOf("viewers", "ann", deadline)).isEmpty();
+
+            job.update(ann().set("banned", true)).runEpoch().advance(ofDays(2)).runEpoch();
+            assertThat(story(job)).isEmpty();
+            assertThat(job.deadLetters()).isEmpty();
+        }
+    }
+
     private static String kept(Row row) {
         return row.getBoolean("banned") + row.getString("note");
     }

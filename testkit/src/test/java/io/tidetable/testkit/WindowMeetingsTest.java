@@ -104,6 +104,26 @@ class WindowMeetingsTest {
     }
 
     @Test
+    void thatFlagAlsoCoversTheCellsThatWaitForTheWatermark() {
+        Job timed = job -> {
+            var events = job.source("events");
+            var key = events.key("key");
+            var at = events.integer("value");
+            KeyedFlow keyed = events.keyBy(key).inEventTime(events.eventTime(at, Duration.ZERO), at);
+            Table rows = job.table("rows");
+            events.keyBy(key).fold("ever", rows, (_, _, _) -> {});
+            if (job.intParameter("window", 1) == 1)
+                keyed.window("recent", rows, MINUTE).count("n");
+        };
+        try (var job = send(new JobTester(timed, Map.of("timers.paused", "true")), 60_000)) {
+            assertThat(job.rows("rows:held:recent_ahead")).hasSize(1);
+            assertThatThrownBy(() -> job.deploy(timed, Map.of("window", "0")))
+                    .hasMessageEndingWith("with --drop window:rows.recent");
+            job.deploy(timed, Map.of("window", "0"), Set.of("window:rows.recent"));
+        }
+    }
+
+    @Test
     void aFieldCannotChangeItsMeaning() {
         List<Body> others = List.of(
                 (keyed, rows, _) -> keyed.window("recent", rows, Span.sliding(ofMinutes(2), ofSeconds(10)))

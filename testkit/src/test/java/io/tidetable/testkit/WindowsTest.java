@@ -14,9 +14,11 @@ import io.tidetable.api.Window;
 import io.tidetable.client.Row;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -60,18 +62,23 @@ class WindowsTest {
         var span = new Span(ofSeconds(length), ofSeconds(step), complete);
         var random = new SplittableRandom(length + step);
         List<Event> all = new ArrayList<>();
+        // The keys and steps that got events after the window had left them, in each epoch.
+        Set<List<Object>> late = new HashSet<>();
         try (var job = new JobTester(job(span, inEventTime, Duration.ZERO))) {
             long now = NOON;
             for (int epoch = 0; epoch < 120; epoch++) {
                 long passed = random.nextInt(40) == 0 ? 90_000 : random.nextInt(3000);
                 now += passed;
                 job.advance(Duration.ofMillis(passed));
+                long clock = inEventTime && !all.isEmpty() ? watermark(job) : 0;
+                long firstStep = clock / (step * 1000L) - length / step + (complete ? 0 : 1);
                 for (int i = random.nextInt(5) == 0 ? 0 : random.nextInt(400); i > 0; i--) {
                     // A few are far later than the lateness allows.
                     long at = inEventTime
                             ? now - random.nextInt(random.nextInt(30) == 0 ? 80_000 : 10_000)
                             : job.timeMillis() + 500;
                     String key = "k" + (random.nextBoolean() ? 0 : (int) StrictMath.pow(300, random.nextDouble()));
+                    if (at / (step * 1000L) < firstStep) late.add(List.of(epoch, key, at / (step * 1000L)));
                     all.add(send(
                             job,
                             new Event(
@@ -83,7 +90,10 @@ class WindowsTest {
                 job.runEpoch();
                 if (!all.isEmpty()) assertCovers(job, all, span, inEventTime ? watermark(job) : job.timeMillis());
             }
-            assertThat(job.deadLetters()).isEmpty();
+            assertThat(late.isEmpty()).isEqualTo(!inEventTime);
+            assertThat(job.deadLetters())
+                    .hasSameSizeAs(late)
+                    .allMatch(letter -> letter.getString("cause").startsWith("the record is late"));
         }
     }
 

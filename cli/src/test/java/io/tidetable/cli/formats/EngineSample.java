@@ -16,6 +16,8 @@ import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Packed;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,10 +56,10 @@ final class EngineSample implements Workers {
         });
     }
 
-    static void run(BiConsumer<String, byte[]> samples) {
+    static void run(Format active, BiConsumer<String, byte[]> samples) {
         try (var engine = new OffHeapEngine(_ -> EngineSample::define, 4096)) {
             var spec = new JobSpec(new byte[0], List.of());
-            Catalog catalog = engine.describe(spec, null);
+            Catalog catalog = RevisedRules.under(active, engine.describe(spec, null));
             Program program = engine.load(spec, catalog, 2);
             List<Program.Task> tasks = IntStream.range(0, 2)
                     .mapToObj(partition -> new Program.Task(engine.create(partition), List.of()))

@@ -68,7 +68,7 @@ final class HandWrittenLayouts {
         layouts.ofLinks();
         layouts.ofControlLog(folder.resolve("checked"));
         layouts.ofHistory(active, Files.createDirectory(folder.resolve("data")));
-        EngineSample.run(layouts::add);
+        EngineSample.run(active, layouts::add);
         return layouts.lines;
     }
 

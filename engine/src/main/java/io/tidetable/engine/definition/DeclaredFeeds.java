@@ -18,6 +18,8 @@ import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,11 @@ public final class DeclaredFeeds {
 
     /** The upstream table of each. */
     private final Map<DeclaredTable, String> copies = new LinkedHashMap<>();
+
+    /** For each copy, what writes each of its fields, in the order of those writes. */
+    private final List<FieldWriter[]> writers = new ArrayList<>();
+
+    private record FieldWriter(String field, Flow.Mapper copier) {}
 
     DeclaredFeeds(Definition job) {
         this.job = job;
@@ -141,13 +148,19 @@ public final class DeclaredFeeds {
         DeclaredSource source = job.addBuiltIn(new DeclaredSource(job, Feed.PREFIX + copy.name));
         StringField key = source.key(Catalogs.KEY.name());
         BooleanField exists = source.bool(Feeds.EXISTS);
-        Flow.Mapper[] values = copy.handles().stream()
-                .map(field -> copier(source.addLike(copy, field), field))
-                .toArray(Flow.Mapper[]::new);
+        FieldWriter[] values = copy.handles().stream()
+                .map(field -> new FieldWriter(field.name(), copier(source.addLike(copy, field), field)))
+                .toArray(FieldWriter[]::new);
+        writers.add(values);
         source.flow.addBuiltInStage(source.name, key, copy, (change, row, _) -> {
             if (!change.get(exists)) row.delete();
-            else for (Flow.Mapper value : values) value.map(change, row);
+            else for (FieldWriter value : values) value.copier.map(change, row);
         });
+    }
+
+    /** For the revised rules. A digest depends on the order of the writes, and that of the declarations may differ between JVMs. */
+    void fillCopiesByName() {
+        for (FieldWriter[] values : writers) Arrays.sort(values, Comparator.comparing(FieldWriter::field));
     }
 
     private static List<String> sortedNames(List<Field> fields) {

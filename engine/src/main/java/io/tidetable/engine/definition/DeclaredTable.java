@@ -176,10 +176,6 @@ final class DeclaredTable extends DeclaredSchema implements Table {
         return TableKind.of(name) instanceof TableKind.Panes panes ? panes.table() : name;
     }
 
-    boolean holdsPanes() {
-        return TableKind.of(name) instanceof TableKind.Panes;
-    }
-
     void noteWriter(String stage, int round) {
         Definition.require(
                 allChanges.isEmpty(),

@@ -15,6 +15,7 @@ import io.tidetable.engine.store.TimerField;
 import io.tidetable.wire.frame.Resent;
 import io.tidetable.wire.timer.FailureMark;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A timer as the job declared it. */
 final class DeclaredTimer implements TimerField {
@@ -29,6 +30,9 @@ final class DeclaredTimer implements TimerField {
 
     /** Its stage's place among those that the job declared. */
     int stage = NO_STAGE;
+
+    /** The fold that the job gave it. */
+    KeyedFlow.@Nullable Fold ownFold;
 
     private final IntegerField field;
     private final DeclaredSchema firings;
@@ -70,6 +74,7 @@ final class DeclaredTimer implements TimerField {
 
     @Override
     public Flow onFire(String name, Schema emits, KeyedFlow.Fold fold) {
+        ownFold = fold;
         return declare(
                 name,
                 inEventTime ? table.job.timing.roundOf(this) : 0,
@@ -102,12 +107,12 @@ final class DeclaredTimer implements TimerField {
             throw new IllegalStateException(this + " fired for " + due + ", and can only be set to a later time");
     }
 
-    /** Follows a firing whose fold has thrown, and has been undone. */
+    /** Follows a firing whose fold has thrown, and has been undone. A window's may have fired for a later time than it was set for. */
     void markFailed(Tuple firing, Row row, Context context) {
         long due = firing.get(time);
         RowEditor editor = (RowEditor) row;
         long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
-        if (editor.dueTime(this) == due) row.set(field, FailureMark.of(due));
+        if (builtIn || editor.dueTime(this) == due) row.set(field, FailureMark.of(due));
         if (passedDeadline != 0) editor.backdate(due, passedDeadline);
     }
 

@@ -223,7 +223,7 @@ final class DeclaredTiming {
         for (Timing.Timer timer : planned.stream()
                 .sorted(Comparator.comparingInt(Timing.Timer::stage))
                 .toList())
-            if (!timer.builtIn())
+            if (!timer.builtIn() || (RevisedRules.holdIn(catalog) && isOfWindow(timers.get(timer.number()))))
                 retries.add(new Timing.Retry(
                         timer.number(), timer.stage(), firstRetryStage + retries.size() * Timing.Retry.STAGES));
         List<Timing.Timer> others = new ArrayList<>(planned);
@@ -252,6 +252,10 @@ final class DeclaredTiming {
                 inEventTime,
                 sliding,
                 dropped(catalog));
+    }
+
+    private boolean isOfWindow(DeclaredTimer timer) {
+        return windows.stream().anyMatch(window -> window.next.equals(timer));
     }
 
     private static long since(DeclaredTimer timer, Catalog catalog) {

@@ -8,7 +8,7 @@ import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Span;
 import io.tidetable.api.Window;
-import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.window.WindowFields;
 import io.tidetable.engine.window.WindowFolds;
 import io.tidetable.engine.window.WindowedTable;
@@ -17,6 +17,7 @@ import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.WindowField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the stages of one window, as {@link WindowFolds} draws them, into its job. */
@@ -25,15 +26,18 @@ final class DeclaredWindow implements WindowFields.Site {
     final DeclaredTable table;
     final DeclaredTimer next;
     final List<WindowField> fields = new ArrayList<>();
+    final List<IntegerField> handles = new ArrayList<>();
     final Window handle;
     final WindowFolds folds;
     /** The stage in which crowded keys' cells wait, whose clock is the window's. Null in batch time. */
     final @Nullable DeclaredSequence ahead;
 
+    /** The place of the stage that writes the fields among those that the job declared. */
+    final int showing;
+
     private final DeclaredSchema input;
     private final Span span;
-    /** The positions of the table's fields that an earlier job's window of this name had, and this one lacks. */
-    private int[] dropped = {};
+    private final DeclaredSchema values;
 
     DeclaredWindow(
             DeclaredFlow from,
@@ -53,7 +57,7 @@ final class DeclaredWindow implements WindowFields.Site {
         DeclaredTable panes = job.addBuiltIn(new DeclaredTable(job, kind.name()));
         next = new DeclaredTimer(panes, "next", order != null, true);
         DeclaredSchema partials = job.addBuiltIn(new DeclaredSchema(job, "window", name));
-        DeclaredSchema values = job.addBuiltIn(new DeclaredSchema(job, "values of window", name));
+        values = job.addBuiltIn(new DeclaredSchema(job, "values of window", name));
         job.declaredAsSchema.add(values);
         folds = new WindowFolds(name, span, order == null ? null : order.time(), panes, next, partials, values);
         Flow crowded = folds.combined(from, key).fold(name, panes, folds::gather);
@@ -67,11 +71,10 @@ final class DeclaredWindow implements WindowFields.Site {
                         panes,
                         true,
                         due -> due.fold(kind.ahead().stage(), panes, folds::gatherDue));
+        if (ahead != null) ahead.held.lateCheck = folds::refuseIfLate;
         Flow slid = next.declare(name + "_slide", ahead == null ? from.round : ahead.round, values, folds::slide);
-        folds.toShow(slid).fold(name + "_show", table, (record, row, _) -> {
-            folds.show(record, row);
-            for (int position : dropped) ((RowEditor) row).setIntegerAt(position, 0);
-        });
+        showing = job.stages.size();
+        folds.toShow(slid).fold(name + "_show", table, folds::show);
         handle = new WindowFields(folds, this);
         job.timing.windows.add(this);
     }
@@ -86,12 +89,38 @@ final class DeclaredWindow implements WindowFields.Site {
         String meaning = "%s over %s%s in steps of %s"
                 .formatted(measure, span.onlyComplete() ? "a complete " : "", span.length(), span.step());
         IntegerField declared = table.integer(field);
+        handles.add(declared);
         fields.add(new WindowField(field, name, ahead != null, meaning, true));
         return declared;
     }
 
-    WindowedTable.Running running(Catalog catalog) {
-        return new WindowedTable.Running(catalog.tableIndex(new TableKind.Panes(table.name, name).name()), folds);
+    WindowedTable.Running running(Planner planner, Catalog catalog) {
+        return new WindowedTable.Running(
+                catalog.tableIndex(next.table.name), planner.stageId(next.stage), planner.stageId(showing), folds);
+    }
+
+    /** Under the revised rules, and only for a plan: the catalog of an upgraded job cannot have the fields that this adds. */
+    void carryLifetime() {
+        if (table.expiryMillis == 0) return;
+        folds.carryLifetime(wanted -> values.integer(Stream.iterate(wanted, taken -> taken + "_")
+                .filter(free -> fields.stream().noneMatch(field -> field.name().equals(free)))
+                .findFirst()
+                .orElseThrow()));
+    }
+
+    void revise(Catalog catalog, List<Watch> watches) {
+        List<Catalog.Field> placed = Planner.placed(table, catalog);
+        boolean watched = watches.stream()
+                .filter(watch -> watch.table() == catalog.tableIndex(table.name) && watch.taker() != Watch.Taker.INDEX)
+                .flatMap(watch -> watch.copies().stream())
+                .map(copy -> placed.get(copy.position()).name())
+                .anyMatch(
+                        copied -> fields.stream().anyMatch(field -> field.name().equals(copied)));
+        folds.revise(
+                watched,
+                ahead == null
+                        ? 0
+                        : table.job.timing.clocks.get(ahead.clock).watermark.latenessMillis());
     }
 
     void check() {
@@ -102,14 +131,13 @@ final class DeclaredWindow implements WindowFields.Site {
                         + " still covers their records: give expireAfter more than " + span.length());
     }
 
-    /** A dropped field falls to 0 as its cells go. Otherwise it would be stuck at its last value, even if a later job brought it back. */
     void place(Catalog catalog) {
         List<String> names =
                 Planner.placed(table, catalog).stream().map(Catalog.Field::name).toList();
-        dropped = catalog.windowFields(table.name).stream()
+        folds.clearOnShow(catalog.windowFields(table.name).stream()
                 .filter(field -> field.window().equals(name) && !field.declared())
                 .mapToInt(field -> names.indexOf(field.name()))
-                .toArray();
+                .toArray());
     }
 
     @Override

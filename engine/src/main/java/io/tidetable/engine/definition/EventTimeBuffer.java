@@ -14,6 +14,7 @@ import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.codec.MalformedException;
 import java.time.Instant;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The records that wait for a stage in event time, and the two folds that add and drop them. They lie in a table,
@@ -49,16 +50,15 @@ public final class EventTimeBuffer {
     final DeclaredTimer next;
 
     private final int number;
-    /** A window merges its records in any order. */
-    private final boolean takesLate;
-
     private final IntegerField time;
     private final BytesField records;
     private boolean revised;
 
+    /** Gets a record and the clock's time before the record came, and throws if the record is late. */
+    ObjLongConsumer<Tuple> lateCheck = this::refuseIfBehind;
+
     EventTimeBuffer(DeclaredTable target, String stage, int number, IntegerField time) {
         this.number = number;
-        takesLate = target.holdsPanes();
         this.time = time;
         table = target.job.addBuiltIn(new DeclaredTable(target.job, target.ownerName() + Catalog.HELD_INFIX + stage));
         next = new DeclaredTimer(table, "next", true, true);
@@ -77,10 +77,7 @@ public final class EventTimeBuffer {
 
     void hold(Tuple record, Row row, Context context) {
         long at = record.get(time);
-        long clockTime = ((Lateness) context).lateBefore(number);
-        if (at < clockTime && !takesLate)
-            throw new MalformedException("the record is late: its '%s' is %s, and event time had reached %s"
-                    .formatted(time.name(), Instant.ofEpochMilli(at), Instant.ofEpochMilli(clockTime)));
+        lateCheck.accept(record, ((Lateness) context).lateBefore(number));
         if (revised) ReplacedFields.accept((Slots) record);
         Buffer packed = PACKED.get();
         packed.truncate(0);
@@ -91,6 +88,13 @@ public final class EventTimeBuffer {
         if (bytes > ROW_BYTES) makeRoom((RowEditor) row, entry.length);
         ((RowEditor) row).append(records, entry);
         if (row.timer(next) == 0 || at < row.timer(next)) row.setTimer(next, timerFor(at));
+    }
+
+    private void refuseIfBehind(Tuple record, long clockTime) {
+        long at = record.get(time);
+        if (at < clockTime)
+            throw new MalformedException("the record is late: its '%s' is %s, and event time had reached %s"
+                    .formatted(time.name(), Instant.ofEpochMilli(at), Instant.ofEpochMilli(clockTime)));
     }
 
     private void makeRoom(RowEditor row, int bytes) {

@@ -16,6 +16,7 @@ public final class LaterWrites {
     private LaterWrites() {}
 
     public static void check(Definition job, @Nullable Catalog previous) {
+        WindowReads.check(job, previous);
         for (DeclaredSequence lookUp : job.timing.sequences) {
             if (lookUp.folds || lookUp.allowsLaterWrites) continue;
             List<DeclaredStage> writers = job.stages.stream()
@@ -50,6 +51,12 @@ public final class LaterWrites {
     }
 
     private static IllegalArgumentException refusal(DeclaredSequence lookUp, DeclaredStage writer) {
+        for (DeclaredWindow window : lookUp.table.job.timing.windows)
+            if (lookUp.table.job.stages.get(window.showing).equals(writer))
+                return new IllegalArgumentException(
+                        ("stage '%s' looks up %s in event time, but %s writes that table when its clock moves, and not in turn with the stage's records. Give the"
+                                        + " window a table of its own, or accept that with inEventTime(...).allowingLaterWrites().lookUp(...)")
+                                .formatted(lookUp.name, lookUp.table, window));
         return new IllegalArgumentException(
                 ("stage '%s' looks up %s in event time, but stage '%s' writes that table in the order of arrival. So a record could see writes from after its own time. Write the"
                                 + " table in event time too, or accept that with inEventTime(...).allowingLaterWrites().lookUp(...)")

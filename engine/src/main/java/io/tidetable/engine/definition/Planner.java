@@ -6,6 +6,7 @@ import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.watermark.SourceWatermark;
 import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.wire.Catalog;
@@ -14,6 +15,7 @@ import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.timer.FailureMark;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,11 +30,13 @@ public final class Planner {
     private final Map<DeclaredSchema, Shape> shapes = new HashMap<>();
 
     private final List<DeclaredStage> stagesById;
+    private final boolean revised;
 
     private Planner(Definition job, Catalog catalog, DeclaredOrder order) {
         stagesById = order.stages(job);
         this.job = job;
         this.catalog = catalog;
+        revised = RevisedRules.holdIn(catalog);
     }
 
     public static Plan plan(Definition job, Catalog catalog) {
@@ -85,6 +89,10 @@ public final class Planner {
     }
 
     private Plan plan() {
+        if (revised) {
+            job.timing.windows.forEach(DeclaredWindow::carryLifetime);
+            job.feeds.fillCopiesByName();
+        }
         List<Plan.Target> tables = new ArrayList<>();
         List<Plan.Inlet> inlets = new ArrayList<>();
         for (Catalog.Table table : catalog.tables())
@@ -135,6 +143,7 @@ public final class Planner {
                 inlets.set(
                         catalog.sourceIndex(watch.letterSource()),
                         new Plan.Inlet(watch.letterSource(), watch.change(), watch.then()));
+        if (revised) reviseWindows(stages, watches);
         int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
         Timing timing = job.timing.plan(this, catalog, stages, watches, stages.size() + job.timing.sequences.size());
         for (Timing.Sequence sequence : timing.sequences())
@@ -146,38 +155,68 @@ public final class Planner {
         for (Timing.Retry retry : timing.retries()) takeFailedFirings(retry, stages, inlets);
         for (int table = 0; table < tables.size(); table++)
             if (TableKind.isAbandoned(catalog.tables().get(table).name())) stages.add(clearing(stages.size(), table));
+        List<WindowedTable> windowed = WindowedTable.all(
+                catalog,
+                job.timing.windows.stream()
+                        .map(window -> window.running(this, catalog))
+                        .toList(),
+                job.isBeingRestored());
+        checkImportedPanes(windowed, stages, inlets);
         return new Plan(
                 catalog.version(),
                 rounds,
                 catalog.rowsMayExpire(),
+                revised,
                 tables,
                 stages,
                 firstRestoringStage,
                 inlets,
                 watches,
                 timing,
-                catalog.tables().stream()
-                        .map(table -> WindowedTable.of(
-                                catalog,
-                                table,
-                                job.timing.windows.stream()
-                                        .filter(window -> window.table.name.equals(table.name()))
-                                        .map(window -> window.running(catalog))
-                                        .toList()))
-                        .toList());
+                windowed);
     }
 
-    /** A record that came late would only be late again, so it goes straight to the job's own fold. */
+    private void reviseWindows(List<Plan.Stage> stages, List<Watch> watches) {
+        for (DeclaredWindow window : job.timing.windows) {
+            window.revise(catalog, watches);
+            int showing = stageId(window.showing);
+            if (!window.folds.showsOnceAnEpoch())
+                stages.set(showing, stages.get(showing).uncombined());
+        }
+    }
+
+    /** A row of panes that its window could not use becomes a dead letter as it is read. */
+    private void checkImportedPanes(List<WindowedTable> windowed, List<Plan.Stage> stages, List<Plan.Inlet> inlets) {
+        for (DeclaredWindow window : job.timing.windows) {
+            int table = catalog.tableIndex(window.next.table.name);
+            Plan.Stage imports = stages.get(1 + table);
+            var check = new Step.Filter(
+                    row -> {
+                        windowed.get(table).checkImport((Slots) row, 1);
+                        return true;
+                    },
+                    List.of(new Step.Send(imports.id())));
+            inlets.set(
+                    catalog.sourceIndex(imports.name()),
+                    new Plan.Inlet(imports.name(), imports.input(), List.of(check)));
+        }
+    }
+
+    /**
+     * A record that came late would only be late again, so it goes straight to the job's own fold. A window's is judged again, since
+     * no figure could show it otherwise.
+     */
     private void takeLettersOutOfTurn(
             Timing.Sequence sequence, Timing.Waiting waiting, List<Plan.Stage> stages, List<Plan.Inlet> inlets) {
         Plan.Stage own = stages.get(waiting.stage());
         Plan.Stage taker = own.with(stages.size(), job.timing.outOfTurn(Objects.requireNonNull(own.fold()), sequence));
         stages.add(taker);
+        boolean judgedAgain = revised
+                && TableKind.holdsPanes(catalog.tables().get(sequence.table()).name());
+        var send = new Step.Send(judgedAgain ? waiting.holding() : taker.id());
         for (String source :
                 List.of(own.retrySource(), stages.get(waiting.holding()).retrySource()))
-            inlets.set(
-                    catalog.sourceIndex(source),
-                    new Plan.Inlet(source, own.input(), List.of(new Step.Send(taker.id()))));
+            inlets.set(catalog.sourceIndex(source), new Plan.Inlet(source, own.input(), List.of(send)));
     }
 
     private void takeFailedFirings(Timing.Retry retry, List<Plan.Stage> stages, List<Plan.Inlet> inlets) {
@@ -224,7 +263,7 @@ public final class Planner {
                 input,
                 input.slot(input.ids().position(stage.key())),
                 stage.merge(),
-                stage.fold(),
+                revised ? WindowReads.guarded(stage, job) : stage.fold(),
                 shape(stage.output().schema),
                 steps(stage.output()),
                 Catalogs.retrySource(stage, catalog));

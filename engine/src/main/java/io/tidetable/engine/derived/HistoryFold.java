@@ -64,10 +64,12 @@ public final class HistoryFold implements KeyedFlow.Fold {
     private void trim(Row row, long throughMillis) {
         byte[] all = row.get(changes);
         var in = new PackedReader(all, 0, all.length);
+        // An expiry is dated by its deadline. So even the newest change may be too old, and older than the one before
+        // it.
         while (row.get(count) > mostChanges
                 || all.length - in.position() > KEPT_BYTES
-                || PastChange.timeAt(all, in.position()) <= throughMillis) {
-            row.set(droppedThrough, PastChange.timeAt(all, in.position()));
+                || (in.hasMore() && PastChange.timeAt(all, in.position()) <= throughMillis)) {
+            row.set(droppedThrough, Math.max(row.get(droppedThrough), PastChange.timeAt(all, in.position())));
             row.add(count, -1);
             in.skip(in.length());
         }

@@ -242,7 +242,7 @@ final class FoldExecutor {
         int id = stage.id();
         int keySlot = stage.key();
         long stride = record.slotBytes;
-        boolean windowed = !plan.windowed(stage.table()).running().isEmpty();
+        boolean windowed = editors.concernsWindows(stage);
         boolean watchesEach = windowed || feed != null || origins != null || (ranked && !task.replaying);
         int first = watchesEach ? from : foldStreaks(task, stage, from, end);
         long slots = batch.slots(from, first);
@@ -260,7 +260,7 @@ final class FoldExecutor {
                 failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
             else if (failure != null) failure = attemptInTurn(failure, context, record, row, probe, seed);
             if (failure == null) {
-                if (windowed) editors.showWindows(task, stage.table(), row);
+                if (windowed) editors.finishFold(task, stage, row);
                 if (feed != null) feed.folded(row);
                 row.commit();
             } else if (task.replaying) {

@@ -76,7 +76,7 @@ final class PointUpdates {
             EventTimeBufferQueue dropped = update.delete() && plan.isHeld(table) ? new EventTimeBufferQueue(row) : null;
             try {
                 if (!row.apply(update, copy, saturating)) task.unapplied.add(from + i);
-                editors.showWindows(task, table, row);
+                editors.finishWrite(task, table, row);
                 int index = from + i;
                 if (feed != null) feed.updated(row, () -> encoded.account(index));
                 boolean written = row.isWritten();

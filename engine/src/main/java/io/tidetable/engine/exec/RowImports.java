@@ -37,7 +37,7 @@ final class RowImports {
         if (!beingRestored) plan.windowed(stage.table()).beforeImporting(record, imported ? 1 : 2, row);
         if (imported) row.replace(record, 1);
         else row.restore(record);
-        if (!beingRestored) editors.showWindows(task, stage.table(), row);
+        if (!beingRestored) editors.finishWrite(task, stage.table(), row);
         if (feed != null) {
             if (beingRestored) feed.noteExpiry();
             else if (imported || Deadlines.isChange(record.number(record.shape().slot(1)))) feed.imported(row);

@@ -76,6 +76,7 @@ final class ChangeFeed {
     private long key;
     private int keyLength;
     private boolean hasExpired;
+    private long expiredAtMillis;
     private long epoch;
     private long timeMillis;
 
@@ -131,6 +132,7 @@ final class ChangeFeed {
         hasExpired = row.showExpired(watch.sinceMillis());
         if (!hasExpired) return;
         expired.take(row);
+        expiredAtMillis = row.shownDeadline();
         row.open(probe, key, keyLength);
     }
 
@@ -270,8 +272,10 @@ final class ChangeFeed {
             case UPDATE -> account == null ? PastChange.Cause.IMPORT : PastChange.Cause.UPDATE;
             case EXPIRY -> PastChange.Cause.EXPIRY;
         };
+        // The row was gone from its deadline on, however much later an epoch has come to report that.
+        boolean backdated = cause == Changes.Cause.EXPIRY && worker.plan().revisedRules();
         byte[] encoded = new PastChange(
-                        timeMillis,
+                        backdated ? expiredAtMillis : timeMillis,
                         epoch,
                         kept,
                         from.exists(),

@@ -4,6 +4,7 @@ import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.window.WindowFolds;
 import io.tidetable.engine.window.WindowedTable;
 import io.tidetable.wire.kind.TableKind;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job, fitted to a catalog.
  *
+ * @param revisedRules whether the {@link io.tidetable.wire.upgrade.RevisedRules} hold
  * @param stages by id: dead letters, each table's import, the job's own, each table's restore, then those that take
  *     the dead letters of stages in event time, then those of the clocks' reports, then those of failed firings,
  *     then those that empty abandoned indexes. Ids are stored in lineage.
@@ -22,6 +24,7 @@ public record Plan(
         int version,
         int rounds,
         boolean rowsMayExpire,
+        boolean revisedRules,
         List<Target> tables,
         List<Stage> stages,
         int firstRestoringStage,
@@ -44,6 +47,15 @@ public record Plan(
     /** An update may name a table that a later job has added. */
     public WindowedTable windowed(int table) {
         return table < windowed.size() ? windowed.get(table) : WindowedTable.NONE;
+    }
+
+    /** As {@link WindowFolds#showsEachStep}. */
+    public boolean showsEachStep(Timing.Window window) {
+        for (WindowedTable table : windowed)
+            for (WindowedTable.Running running : table.running())
+                if (running.paneTable() == window.timer().table())
+                    return running.folds().showsEachStep();
+        return false;
     }
 
     public boolean isWatched(int table) {
@@ -98,6 +110,10 @@ public record Plan(
             Shape emits,
             List<Step> then,
             String retrySource) {
+        public Stage uncombined() {
+            return new Stage(id, name, round, table, input, key, null, fold, emits, then, retrySource);
+        }
+
         public Stage with(int otherId, KeyedFlow.Fold otherFold) {
             return new Stage(otherId, name, round, table, input, key, merge, otherFold, emits, then, retrySource);
         }

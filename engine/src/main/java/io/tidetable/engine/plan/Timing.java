@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param deployedMillis as {@link TimerDates#deployed}
  * @param gap that of the cluster's restore, if it had one
  * @param timers all of them, by number
- * @param retries one for each of the job's own timers, in the order of their stages
+ * @param retries one for each of the job's own timers, and under the revised rules for each window's, in the order of their stages
  * @param clocks the sources' watermarks, by number
  */
 public record Timing(
@@ -146,7 +146,7 @@ public record Timing(
     }
 
     /**
-     * A window's timer, which is due when a key's values may have changed. It is in no {@link Sequence}.
+     * A window's timer, which is due when a key's values may have changed. It is not among the timers of a {@link Sequence}.
      *
      * @param sequence the one whose time is the window's. It has none in batch time.
      */

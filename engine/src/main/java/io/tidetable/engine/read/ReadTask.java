@@ -302,6 +302,7 @@ public final class ReadTask {
         if (restoring == null) throw new MalformedException("this source takes no rows");
         Slots row = restoredRows.computeIfAbsent(restoring.id(), _ -> new Slots(restoring.input()));
         row.decodeChecked(copy.start() + from, copy.start() + end);
+        plan.windowed(restoring.table()).checkImport(row, 2);
         int shard = logs.get(restoring.table())
                 ? Outputs.shardNamedBy(Memory.read(row.address(restoring.key()), row.length(restoring.key())))
                 : -1;

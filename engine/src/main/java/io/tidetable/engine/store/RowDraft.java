@@ -13,6 +13,7 @@ import io.tidetable.engine.store.row.Version;
 import io.tidetable.engine.store.row.VersionLog;
 import io.tidetable.engine.store.timer.UnfiredTimers;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.engine.tuple.Sums;
 
 /**
  * One record's changes to one row, which take effect together or not at all.
@@ -84,6 +85,11 @@ public class RowDraft {
     private long row;
     private long limit;
     private boolean deleted;
+    /** Whether it has been committed or rolled back since it was opened. */
+    private boolean closed = true;
+    /** The deadline that the row had before its first write. Only a table with a TTL keeps it. */
+    private long formerDeadline;
+
     private boolean mayBeRanked;
     private int mode;
 
@@ -143,17 +149,33 @@ public class RowDraft {
 
     /** The row's deadline if that passed between a backup and its restore, so that only a timer has kept it. Otherwise 0. */
     public final long deadlineBeforeRestore() {
-        long mark = exists ? Version.mark(row, Version.form(row)) : Long.MAX_VALUE;
+        long mark = exists ? shownDeadline() : Long.MAX_VALUE;
         return unfired.gap.holds(mark) ? mark : 0;
     }
 
     /** Brings forward the deadline of a row that has just been written, unless one of its timers would be lost by that. */
     final void expireEarlier(long earlier) {
         if (mode == READING || deadline == Long.MAX_VALUE || earlier >= deadline) return;
-        if (unfired.anyBetween(row, earlier, deadline)) return;
-        Memory.putLong(writable((int) (mark() - fields), Long.BYTES), earlier);
-        table.sweeper.noteDeadline(earlier);
-        table.timers.deadlineSet((int) keyHash, deadline, earlier);
+        if (!unfired.anyBetween(row, earlier, deadline)) moveDeadline(earlier);
+    }
+
+    /** Puts off the deadline of a row that has just been written. */
+    final void expireLater(long later) {
+        if (mode != READING && deadline != Long.MAX_VALUE && later != Long.MAX_VALUE && later > Memory.getLong(mark()))
+            moveDeadline(later);
+    }
+
+    /** Gives a row that has just been written the deadline that it had, if that is later, but by no more than so much past its TTL. */
+    public final void keepLaterDeadline(long mostMillis) {
+        if (formerDeadline != Long.MAX_VALUE)
+            expireLater(Math.min(formerDeadline, Sums.saturated(deadline, mostMillis)));
+    }
+
+    private void moveDeadline(long to) {
+        long from = Memory.getLong(mark());
+        Memory.putLong(writable((int) (mark() - fields), Long.BYTES), to);
+        table.sweeper.noteDeadline(to);
+        table.timers.deadlineSet((int) keyHash, from, to);
     }
 
     final long deadline() {
@@ -175,7 +197,7 @@ public class RowDraft {
         this.key = key;
         keyLength = length;
         enter(READING, Integer.MIN_VALUE);
-        deleted = made = false;
+        deleted = made = closed = false;
         head = ProbeBatch.head(probe);
         long newest = ProbeBatch.row(probe);
         if (head != 0 && ((moved >>> keyHash) & 1) == 0 && isUsual(newest, key, length)) {
@@ -210,9 +232,19 @@ public class RowDraft {
         return exists;
     }
 
+    /** When the row that it shows expires or has expired, or {@link Long#MAX_VALUE}. */
+    public final long shownDeadline() {
+        return Version.mark(row, Version.form(row));
+    }
+
     /** Whether the row has been written or deleted since it was opened. */
     public final boolean isWritten() {
         return mode != READING || deleted;
+    }
+
+    /** Whether a commit or a roll-back is still to come, which relies on the row's old version staying where it is. */
+    final boolean isHalfWritten() {
+        return !closed && isWritten();
     }
 
     /** Whether a write since it was opened has made the row from nothing, as after a delete or an expiry. */
@@ -289,6 +321,7 @@ public class RowDraft {
 
     /** Gives the row a record's fields, and defaults for the rest. */
     final void fill(Slots record, RowFilling filling) {
+        noteFormerDeadline();
         drop();
         made = true;
         startBlank(filling.tailBytes(record));
@@ -304,6 +337,7 @@ public class RowDraft {
     }
 
     public void commit() {
+        closed = true;
         undo.forget();
         if (mayBeRanked) noteRank();
         if (copy != 0 || deleted) publish();
@@ -322,6 +356,7 @@ public class RowDraft {
 
     /** A version that the epoch has taken over stays taken over, with the values that it had. */
     public void rollBack() {
+        closed = true;
         dropCopy();
         // The stack may have overflowed half way through.
         if (saved != 0) takeOver(heap.address(head));
@@ -350,7 +385,12 @@ public class RowDraft {
         }
     }
 
+    private void noteFormerDeadline() {
+        formerDeadline = exists ? shownDeadline() : 0;
+    }
+
     private void startWriting() {
+        if (deadline != Long.MAX_VALUE) noteFormerDeadline();
         if (!exists) {
             startMissing(0);
         } else if ((Version.form(row) | Version.HAS_CHANGES) != (newForm | keyLength | Version.HAS_CHANGES)) {

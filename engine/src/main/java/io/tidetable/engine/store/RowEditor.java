@@ -30,6 +30,7 @@ import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.timer.FailureMark;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private long digest;
     private long committedDigest;
     private boolean lookingUp;
+    private @Nullable Consumer<IntegerField> readCheck;
 
     /** @param shape the table's fields as the job knows them */
     public RowEditor(
@@ -142,6 +144,17 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     /** Counts the TTL of a row that has just been written from that earlier time, but ends it no sooner than {@code least}. */
     public void backdate(long writtenMillis, long least) {
         expireEarlier(Math.max(least, Sums.saturated(writtenMillis, expiryMillis)));
+    }
+
+    /** Counts the TTL of a row that has just been written from that time, which may be earlier or later than the batch time. */
+    public void countLifetimeFrom(long timeMillis) {
+        expireEarlier(Sums.saturated(timeMillis, expiryMillis));
+        expireLater(Sums.saturated(timeMillis, expiryMillis));
+    }
+
+    /** @param check gets each integer field that is read from now on, and may throw. Null for none. */
+    public void checkReads(@Nullable Consumer<IntegerField> check) {
+        readCheck = check;
     }
 
     /**
@@ -269,6 +282,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     @Override
     public long get(IntegerField field) {
+        if (readCheck != null) readCheck.accept(field);
         return longAt(offset(field.id(), field));
     }
 

@@ -68,8 +68,9 @@ public final class WriterSpill {
         return waited;
     }
 
-    /** No row of the job's own tables may be open. */
+    /** Spilling moves rows. So while any row is half written, as when a write needs a second row, it is put off until the next is opened. */
     void relieve(Partition partition, boolean loading) {
+        for (RowDraft draft : drafts) if (draft.isHalfWritten()) return;
         if (store.writersSpill(loading)) {
             long start = System.nanoTime();
             spillUsed(partition);

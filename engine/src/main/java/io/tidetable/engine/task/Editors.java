@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's row editors, one for each table, bound to the partition that it is working on as they are needed. */
 public final class Editors {
@@ -25,6 +26,9 @@ public final class Editors {
     private final List<RowEditor> editors = new ArrayList<>();
     private final BitSet bound = new BitSet();
     private final BitSet touched = new BitSet();
+    /** By stage, the window that shows each step and has that stage to work out its values, or to write them. */
+    private final WindowedTable.@Nullable Running[] stepping;
+
     private boolean updating;
 
     public Editors(Plan plan, Store store, IntFunction<UnfiredTimers> unfired, Sums sums) {
@@ -34,6 +38,11 @@ public final class Editors {
         this.sums = sums;
         spill = new WriterSpill(store);
         for (Plan.Target table : plan.tables()) add(table);
+        stepping = new WindowedTable.Running[plan.stages().size()];
+        for (WindowedTable table : plan.windowed())
+            for (WindowedTable.Running window : table.running())
+                if (window.folds().showsEachStep())
+                    stepping[window.slideStage()] = stepping[window.showStage()] = window;
     }
 
     public RowEditor of(TaskState task, int table) {
@@ -62,10 +71,27 @@ public final class Editors {
         updating = false;
     }
 
-    /** For a row that has just been written: if that made it anew, its windows are told. */
-    public void showWindows(TaskState task, int table, RowEditor row) {
+    /** Whether {@link #finishFold} has work to do in that stage. */
+    public boolean concernsWindows(Plan.Stage stage) {
+        return stepping[stage.id()] != null
+                || !plan.windowed(stage.table()).running().isEmpty();
+    }
+
+    /** Call after a fold that has succeeded, before its commit. */
+    public void finishFold(TaskState task, Plan.Stage stage, RowEditor row) {
+        finishWrite(task, stage.table(), row);
+        WindowedTable.Running window = stepping[stage.id()];
+        if (window == null) return;
+        if (stage.id() == window.slideStage()) task.unshown.sent(window.paneTable(), row.key());
+        else task.unshown.shown(window.paneTable(), row.key());
+    }
+
+    /** Call after each update or import of a row, before its commit. The table's windows then complete the write. */
+    public void finishWrite(TaskState task, int table, RowEditor row) {
         WindowedTable windowed = plan.windowed(table);
-        if (row.isMadeAnew() && !windowed.running().isEmpty()) windowed.afterMaking(row, panes -> of(task, panes));
+        if (windowed.leadMillis() > 0) row.keepLaterDeadline(windowed.leadMillis());
+        if (row.isMadeAnew() && !windowed.running().isEmpty())
+            windowed.afterMaking(row, task.unshown, panes -> of(task, panes));
     }
 
     /** Leaves the partition, keeping its digests. */

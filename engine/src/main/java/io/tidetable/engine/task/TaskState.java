@@ -4,6 +4,7 @@ import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.store.Partition;
+import io.tidetable.engine.window.UnshownFigures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -67,6 +68,8 @@ public final class TaskState {
 
     /** The time in its folds, without gathering, merging and packing lineage, which a replay does not do. */
     public long busyNanos;
+
+    final UnshownFigures unshown = new UnshownFigures();
 
     public TaskState(Program.Task task, long epoch, long timeMillis, Mode mode, int tables) {
         this.partition = (Partition) task.rows();

@@ -21,8 +21,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,11 @@ final class Sequencer {
 
     private final Plan plan;
     private final Timing.Sequence sequence;
+    /** Those that fire in turn with a key's records: the job's own, or that of the window whose cells the records are. */
+    private final List<Timing.Timer> inTurn;
+    /** Whether they fire for the latest time that they can, as a window's does if nothing watches its steps. */
+    private final boolean skipsAhead;
+
     private final MadeRecords made;
     private final DeadLetters letters;
     private final Slots[] records;
@@ -69,6 +76,11 @@ final class Sequencer {
     Sequencer(Plan plan, Timing.Sequence sequence, MadeRecords made, DeadLetters letters) {
         this.plan = plan;
         this.sequence = sequence;
+        Optional<Timing.Window> window = plan.timing().windows().stream()
+                .filter(each -> plan.revisedRules() && each.timer().table() == sequence.table())
+                .findFirst();
+        inTurn = window.map(each -> List.of(each.timer())).orElse(sequence.timers());
+        skipsAhead = window.isPresent() && !plan.showsEachStep(window.get());
         this.made = made;
         this.letters = letters;
         records = new Slots[plan.stages().size()];
@@ -84,7 +96,9 @@ final class Sequencer {
 
     void run(TaskState task, TaskTimers timers) {
         long now = timers.epoch.watermarks.reached(sequence);
-        List<Timing.Timer> all = sequence.allTimers();
+        List<Timing.Timer> all = Stream.concat(sequence.allTimers().stream(), inTurn.stream())
+                .distinct()
+                .toList();
         List<Firing> due = new ArrayList<>();
         boolean tookAll = true;
         for (Timing.Timer timer : all) tookAll &= timers.takeDue(timer, now, due);
@@ -149,7 +163,7 @@ final class Sequencer {
             for (int left = unfinished.size(); left > 0 && progress != Progress.OUT_OF_BUDGET; left--) {
                 DueKey key = unfinished.remove();
                 do progress = step(task, timers, key, now);
-                while (progress == Progress.STEPPED && sequence.timers().isEmpty());
+                while (progress == Progress.STEPPED && inTurn.isEmpty());
                 if (progress == Progress.STEPPED) unfinished.add(key);
             }
             // After the records, so that each stage's form one run.
@@ -167,16 +181,13 @@ final class Sequencer {
     /** Adds the key's next record or timer to the batch. A timer goes before a record of the same time. */
     private Progress step(TaskState task, TaskTimers timers, DueKey key, long now) {
         Line line = earliestLine(key.lines, now);
-        Firing firing = sequence.timers().isEmpty()
+        long latest = line == null ? now : line.queue.nextTime();
+        Firing firing = inTurn.isEmpty()
                 ? null
-                : Firing.earliest(
-                        sequence.timers(),
-                        key.name,
-                        made.row(task, sequence.table(), key.name),
-                        line == null ? now : line.queue.nextTime());
+                : Firing.earliest(inTurn, key.name, made.row(task, sequence.table(), key.name), latest);
         if (firing == null && line == null) return Progress.FINISHED;
         if (!timers.step()) return Progress.OUT_OF_BUDGET;
-        if (firing != null) firings.add(firing);
+        if (firing != null) firings.add(skipsAhead ? new Firing(firing.timer(), key.name, latest) : firing);
         else if (line != null) add(line, keyBytes.fill(key.name, 0, key.name.length), key.name.length);
         return Progress.STEPPED;
     }

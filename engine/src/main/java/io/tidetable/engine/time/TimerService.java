@@ -57,7 +57,7 @@ public final class TimerService {
         }
         if (!timing.paused()) {
             for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
-            WindowTimers.fire(timing, round, task, timers, made);
+            WindowTimers.fire(plan, round, task, timers, made);
             timers.epoch.fired.add(made.takeFired());
         } else if (round + 1 == plan.rounds()) leaveDue(task, timers);
     }

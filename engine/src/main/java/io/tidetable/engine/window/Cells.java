@@ -93,6 +93,13 @@ final class Cells {
         return paneCount;
     }
 
+    /** {@link #LAST_STEP} if there are no cells. */
+    long oldestStep() {
+        long oldest = LAST_STEP;
+        for (int i = 0; i < paneCount; i++) oldest = Math.min(oldest, stepOf(panes[i]));
+        return oldest;
+    }
+
     long pane(int index) {
         return panes[index];
     }

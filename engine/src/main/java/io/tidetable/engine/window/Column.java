@@ -1,5 +1,6 @@
 package io.tidetable.engine.window;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Tuple;
 import java.util.function.Predicate;
@@ -23,6 +24,19 @@ record Column(
         double share,
         IntegerField shown,
         IntegerField carried) {
+    private static final int MEANING_BITS = Integer.SIZE - Cells.TAG_BITS;
+
+    /** Its tag, above a hash of what its cells mean. Rows store it. */
+    int mark(Steps steps) {
+        long meaning = Hashing.komihash5_0()
+                .hashLongLongLongToLong(steps.millis(), 2 * steps.count() + steps.lag(), measure.ordinal());
+        return tag << MEANING_BITS | (int) (meaning >>> (Long.SIZE - MEANING_BITS));
+    }
+
+    static int tagOf(int mark) {
+        return mark >>> MEANING_BITS;
+    }
+
     boolean covers(Tuple record) {
         return keep == null || keep.test(record);
     }

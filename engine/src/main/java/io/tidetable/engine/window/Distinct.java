@@ -39,6 +39,10 @@ final class Distinct implements Aggregate {
         sink.add((int) (hash >>> (Long.SIZE - Cells.SLOT_BITS)), (hash & ((1 << MORE_BITS) - 1)) << RANK_BITS | rank);
     }
 
+    static boolean hasCell(int slot, long value) {
+        return slot >= 0 && slot < Cells.SLOTS && (value & VALUE) == value && (value & RANK) != 0;
+    }
+
     private boolean isFew() {
         return used.size() <= FEW_REGISTERS;
     }

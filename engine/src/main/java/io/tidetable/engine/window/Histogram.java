@@ -25,6 +25,11 @@ final class Histogram implements Aggregate {
         sink.add(value >= 0 ? ZERO + bucket(value) : ZERO - 1 - bucket(~value), 1);
     }
 
+    static boolean hasCell(int slot, long count) {
+        int buckets = bucket(Long.MAX_VALUE) + 1;
+        return slot >= ZERO - buckets && slot < ZERO + buckets && count > 0 && count < 1L << COUNT_BITS;
+    }
+
     private static int bucket(long value) {
         int shift = Math.max(0, Long.SIZE - 1 - BITS - Long.numberOfLeadingZeros(value));
         return (shift << BITS) + (int) (value >>> shift);

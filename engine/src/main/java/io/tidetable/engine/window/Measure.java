@@ -1,6 +1,6 @@
 package io.tidetable.engine.window;
 
-/** What a window's field computes. */
+/** What a window's field computes. The order of the constants is part of the stored format. */
 enum Measure {
     COUNT,
     SUM,
@@ -27,6 +27,17 @@ enum Measure {
             case COUNT, SUM, MIN, MAX -> 0;
             case DISTINCT -> Cells.SLOTS;
             case QUANTILE -> 1024;
+        };
+    }
+
+    /** Whether records can give rise to that cell. */
+    boolean hasCell(int slot, long value) {
+        return switch (this) {
+            case COUNT -> slot == 0 && value > 0;
+            case SUM -> slot == 0 || slot == 1;
+            case MIN, MAX -> slot == 0;
+            case DISTINCT -> Distinct.hasCell(slot, value);
+            case QUANTILE -> Histogram.hasCell(slot, value);
         };
     }
 

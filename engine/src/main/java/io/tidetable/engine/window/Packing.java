@@ -5,6 +5,14 @@ package io.tidetable.engine.window;
  * cell that does not affect the total so far never will, because the newer steps stay in the window for longer, and it is dropped.
  */
 final class Packing {
+    static final long NO_STEP = Long.MIN_VALUE;
+
+    /** The newest step of which the row had a pane, also one that has now left. */
+    long newestStep = NO_STEP;
+
+    /** Whether a pane has entered the window since the row was last packed. */
+    boolean anyEntered;
+
     /** When the next of the written panes enters or leaves the window. */
     long next = PaneRow.NEVER;
 
@@ -12,17 +20,19 @@ final class Packing {
     private final Steps steps;
     private final long firstStep;
     private final long lastStep;
+    private final long lastStepBefore;
     private final PaneReader packed;
     /** How many of the log's panes are still to come. */
     private int logged;
 
-    Packing(Scratch scratch, Steps steps, long now, PaneReader packed, int logged) {
+    Packing(Scratch scratch, Steps steps, long before, long now, PaneReader packed, int logged) {
         this.scratch = scratch;
         this.steps = steps;
         this.packed = packed;
         this.logged = logged;
         firstStep = steps.first(now);
         lastStep = steps.last(now);
+        lastStepBefore = steps.last(before);
         scratch.panes.clear();
     }
 
@@ -32,6 +42,7 @@ final class Packing {
         Aggregate total = scratch.ofWindow(column);
         for (long pane; (pane = Math.max(packed.pane(), loggedPane())) >= Cells.pane(column.tag(), 0); ) {
             long step = Cells.stepOf(pane);
+            if (Cells.tagOf(pane) == column.tag()) note(step);
             if (Cells.tagOf(pane) != column.tag() || step < firstStep) {
                 if (pane == packed.pane()) packed.skip();
                 if (pane == loggedPane()) logged--;
@@ -48,6 +59,11 @@ final class Packing {
             if (out.end()) next = Math.min(next, step <= lastStep ? steps.leaves(step) : steps.enters(step));
         }
         return total;
+    }
+
+    private void note(long step) {
+        anyEntered |= step > lastStepBefore && step <= lastStep;
+        newestStep = Math.max(newestStep, step);
     }
 
     private long loggedPane() {

@@ -6,6 +6,7 @@ import io.tidetable.api.Row;
 import io.tidetable.api.Table;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.store.RowEditor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row in which a window keeps one key's panes. A new cell goes to the end of a log, and into its field's {@link Summary} if the
@@ -14,6 +15,9 @@ import io.tidetable.engine.store.RowEditor;
 final class PaneRow {
     static final int MAX_PANE_BYTES = 480_000;
     static final long NEVER = Long.MAX_VALUE;
+
+    /** The positions of the row's fields, of which the timer is the first. */
+    static final int NEXT = 0, PACKED_AT = 1, CHANGES_AT = 2, SUMMARIES = 4, PANES = 5, LOG = 6;
 
     /** Enough for the largest summaries of {@link Columns#MOST} fields, of which {@link Columns#MOST_QUANTILES} are quantiles. */
     private static final int SUMMARIES_BYTES = 255_000;
@@ -34,6 +38,7 @@ final class PaneRow {
     private final BytesField log;
     private final Columns columns;
     private final Steps steps;
+    private byte[] marks = NO_BYTES;
 
     PaneRow(Table table, Columns columns, Steps steps) {
         this.columns = columns;
@@ -46,6 +51,11 @@ final class PaneRow {
         log = table.bytes("log", Partials.MAX_BYTES);
     }
 
+    /** Has the rows say what their cells mean. Call it once all columns are known. */
+    void markRows() {
+        marks = Summary.marks(columns, steps);
+    }
+
     /** The clock has reached at least this. */
     long clock(Row row) {
         return row.get(packedAt);
@@ -53,6 +63,19 @@ final class PaneRow {
 
     long changesAt(Row row) {
         return row.get(changesAt);
+    }
+
+    /**
+     * No step from this one on has left the window, as far as the key has been shown. The timer has yet to fire, so it is either ahead
+     * of the clock, or was set for a step that is not late. The time at which the panes change is ahead of the clock in the same way.
+     *
+     * @param due the row's timer. Without one, nothing is known.
+     */
+    long firstTimelyStep(Row row, long due) {
+        if (due == 0) return Cells.LAST_STEP + 1;
+        long last = steps.last(clock(row));
+        boolean changesInTime = changesAt(row) != 0 && changesAt(row) <= steps.leaves(last);
+        return changesInTime ? last : Math.max(last, steps.last(due));
     }
 
     /** Whether the panes would stay within a limit with that many more bytes of cells. Packing adds under a quarter to a cell, and mostly shrinks it. */
@@ -67,6 +90,7 @@ final class PaneRow {
 
     /** @param cells of the window's present fields and of steps that have not left it, pane by pane */
     void add(Row row, Buffer cells) {
+        if (!row.exists() && marks.length > 0) row.set(summaries, marks);
         ((RowEditor) row).append(log, cells.start(), cells.size());
         long had = row.get(changesAt);
         if (had == 0) return;
@@ -94,10 +118,14 @@ final class PaneRow {
         return changes;
     }
 
-    /** Makes the summaries right for that time of the clock, or deletes the row if the window has no more use for it. */
-    void moveTo(Row row, long now) {
+    /**
+     * Makes the summaries right for that time of the clock, or deletes the row if the window has no more use for it. Returns null if
+     * they were right already.
+     */
+    @Nullable
+    Packing moveTo(Row row, long now) {
         long time = Math.max(now, clock(row));
-        if (time >= changesAt(row)) pack(row, time);
+        return time >= changesAt(row) ? pack(row, time) : null;
     }
 
     long value(Row row, Column column) {
@@ -107,14 +135,37 @@ final class PaneRow {
     }
 
     /** Moves the log into the panes, drops what the window will not need again, and makes new summaries. */
-    void pack(Row row, long now) {
-        RowEditor editor = (RowEditor) row;
+    Packing pack(Row row, long now) {
         Scratch scratch = Scratch.get();
         scratch.cells.clear();
-        scratch.cells.add(editor.address(log), row.length(log), 0);
-        var packing = new Packing(scratch, steps, now, new PaneReader(row.get(panes)), scratch.cells.sort());
+        Packing packing = packInScratch(scratch, row, now);
+        store(scratch, row, now, packing);
+        return packing;
+    }
+
+    /** Packs the row with those cells. Returns false, having written nothing, if the packed panes would pass the limit. */
+    boolean packIn(Row row, Buffer cells, long now, int limit) {
+        Scratch scratch = Scratch.get();
+        scratch.cells.clear();
+        scratch.cells.add(cells.start(), cells.size(), 0);
+        Packing packing = packInScratch(scratch, row, now);
+        if (scratch.panes.size() > limit) return false;
+        store(scratch, row, now, packing);
+        return true;
+    }
+
+    /** Joins the row's panes and log with the cells that the scratch has already. */
+    private Packing packInScratch(Scratch scratch, Row row, long now) {
+        scratch.cells.add(((RowEditor) row).address(log), row.length(log), 0);
+        var packing =
+                new Packing(scratch, steps, clock(row), now, new PaneReader(row.get(panes)), scratch.cells.sort());
         scratch.summaries.truncate(0);
         for (Column column : columns.all) Summary.write(scratch.summaries, column, packing.pack(column));
+        scratch.summaries.add(marks, 0, marks.length);
+        return packing;
+    }
+
+    private void store(Scratch scratch, Row row, long now, Packing packing) {
         long bytes = (long) scratch.summaries.size() + scratch.panes.size();
         // A row keeps its room, unless it is deleted and made again.
         if (packing.next == NEVER || bytes < row.get(mostBytes) / 2) row.delete();
@@ -124,7 +175,7 @@ final class PaneRow {
         row.set(panes, NO_BYTES);
         row.set(packedAt, now);
         row.set(changesAt, packing.next);
-        editor.setBytes(summaries, scratch.summaries.start(), scratch.summaries.size());
+        ((RowEditor) row).setBytes(summaries, scratch.summaries.start(), scratch.summaries.size());
         row.set(panes, scratch.panes.toArray());
     }
 }

@@ -29,7 +29,7 @@ final class Partials implements BoundedMerge {
 
     final Schema schema;
     final BytesField key;
-    /** If the record waits for the clock: the time from which the window covers its cells. */
+    /** If the record waits for the clock: until when. */
     final IntegerField time;
 
     private final BytesField cells;
@@ -70,7 +70,7 @@ final class Partials implements BoundedMerge {
     }
 
     /** A client may send such a record as a dead letter, with any numbers. */
-    private int used(Tuple partial) {
+    int used(Tuple partial) {
         return Math.clamp(partial.get(usedBytes), 0, partial.length(cells));
     }
 

@@ -4,6 +4,8 @@ import io.tidetable.api.BytesField;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.RowEditor;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 
 /**
@@ -11,9 +13,12 @@ import java.util.Objects;
  * the field's value costs no pass over the panes. Each {@link Aggregate} has its own form. A row has these for its fields, one after another:
  *
  * <pre>| the field's tag: 4 | size: 4 | that many bytes |</pre>
+ *
+ * Under the revised rules, one more entry follows. It has the tag {@link #MARKS}, and the {@link Column#mark} of each field.
  */
 final class Summary {
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    static final int HEADER_BYTES = 2 * Integer.BYTES;
+    static final int MARKS = -1;
 
     @SuppressWarnings("NullAway.Init") // Set by open.
     private RowEditor row;
@@ -31,6 +36,15 @@ final class Summary {
         total.summarize(out);
         Memory.putInt(out.start() + header, column.tag());
         Memory.putInt(out.start() + header + Integer.BYTES, out.size() - header - HEADER_BYTES);
+    }
+
+    /** The entry by which an import knows what the row's cells mean. */
+    static byte[] marks(Columns columns, Steps steps) {
+        int size = columns.all.length * Integer.BYTES;
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + size).order(ByteOrder.LITTLE_ENDIAN);
+        out.putInt(MARKS).putInt(size);
+        for (Column column : columns.all) out.putInt(column.mark(steps));
+        return out.array();
     }
 
     /** Adds that many zeros, and returns their address. */

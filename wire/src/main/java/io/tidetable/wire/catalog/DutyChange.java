@@ -96,6 +96,15 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                 .distinct();
     }
 
+    /** The stage in which a window's cells wait comes and goes with that window. */
+    private boolean isPartOfWindow(Duty duty) {
+        return running.stream()
+                .filter(window -> window.kind() == Duty.Kind.WINDOW)
+                .map(window -> window.name().split("\\.", 2))
+                .map(names -> new TableKind.Panes(names[0], names[1]).ahead())
+                .anyMatch(ahead -> duty.equals(Duty.stage(ahead.table(), ahead.stage())));
+    }
+
     /** Whether the new job has duties, and none of the running job's. */
     public boolean isAnotherJob() {
         return !next.isEmpty() && Collections.disjoint(running, next);
@@ -114,6 +123,7 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                     "the new job still has " + kept + ". --drop only lets a deploy go without what it names");
         List<Duty> lost = running.stream()
                 .filter(duty -> !next.contains(duty) && !named.contains(duty))
+                .filter(duty -> !isPartOfWindow(duty))
                 .filter(duty -> !duty.kind().onlyWithBacklog() || hasBacklog.test(duty))
                 .toList();
         if (lost.isEmpty()) return Optional.empty();

@@ -48,7 +48,7 @@ public record RowPast(
         long bytes = 0;
         for (int i = all.changes.size() - 1; i >= 0; i--) {
             PastChange change = all.changes.get(i);
-            if (change.timeMillis() <= nowMillis - kept.keepMillis()) break;
+            if (change.timeMillis() <= nowMillis - kept.keepMillis()) continue;
             List<PastChange.Value> values = valuesOf(change, kept.since().keySet());
             if (change.exists() && values.stream().allMatch(value -> Arrays.equals(value.before(), value.after())))
                 continue;
@@ -78,9 +78,14 @@ public record RowPast(
             throw RefusedException.invalid(
                     "the time %d is not kept: this row's history goes back to %d (%s), in milliseconds since 1970"
                             .formatted(timeMillis, earliest, Instant.ofEpochMilli(earliest)));
-        for (PastChange change : all.changes)
-            if (change.timeMillis() > timeMillis)
-                return result(change.existed() ? rowOf(valuesOf(change, fields), PastChange.Value::before) : null);
+        // From the newest, since an expiry is dated by its deadline, which may lie before a write that was made up
+        // late.
+        int next = all.changes.size();
+        while (next > 0 && all.changes.get(next - 1).timeMillis() > timeMillis) next--;
+        if (next < all.changes.size()) {
+            PastChange change = all.changes.get(next);
+            return result(change.existed() ? rowOf(valuesOf(change, fields), PastChange.Value::before) : null);
+        }
         if (row != null) return result(Rows.narrowed(row, shown));
         // Reads miss a row from its deadline on, but after a burst of expiries the log may not have that change yet.
         PastChange last = all.changes.isEmpty() ? null : all.changes.get(all.changes.size() - 1);

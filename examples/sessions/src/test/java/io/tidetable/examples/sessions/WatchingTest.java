@@ -55,8 +55,9 @@ class WatchingTest {
             new Play("bob", "cats", MORNING).send(job.runFor(QUIET));
 
             assertThat(job.runEpoch().deadLetters())
-                    .hasSize(1)
-                    .allSatisfy(letter -> assertThat(letter.getString("cause")).startsWith("the record is late"));
+                    .allSatisfy(letter -> assertThat(letter.getString("cause")).startsWith("the record is late"))
+                    .map(letter -> letter.getString("stage"))
+                    .containsExactlyInAnyOrder("watch_wait", "count_ahead_wait");
 
             new Play("eve", "cats", MORNING + 8 * MINUTE).send(job);
             assertThat(column(job.runEpoch(), "recent_views", "views"))

@@ -1,0 +1,106 @@
+package io.tidetable.engine.definition;
+
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Duty;
+import io.tidetable.wire.codec.MalformedException;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps folds and timers in event time from reading a window's field. The field holds the figure for the window's clock, and not for
+ * their record's time, so a replayed day would decide otherwise than the live day did. Such a read fails its record. A deploy refuses
+ * the job beforehand if it can tell, which it can if the fold is a lambda that names the field.
+ */
+final class WindowReads {
+    private WindowReads() {}
+
+    /** A stage that the running job has beside that field is not refused, so that the job can still be restored or paused. */
+    static void check(Definition job, @Nullable Catalog previous) {
+        for (DeclaredStage stage : job.stages) {
+            List<DeclaredWindow> windows = hiddenFrom(stage, job);
+            if (windows.isEmpty()) continue;
+            DeclaredTimer timer = timerOf(stage, job);
+            Duty duty = timer == null
+                    ? Duty.stage(stage.table().name, stage.name())
+                    : new Duty(Duty.Kind.TIMER, timer.name());
+            for (IntegerField field : capturedBy(timer == null || timer.ownFold == null ? stage.fold() : timer.ownFold))
+                for (DeclaredWindow window : windows)
+                    if (window.handles.contains(field) && !ranBeside(duty, stage.table().name, field, previous))
+                        throw new IllegalArgumentException(problem(stage, window, field));
+        }
+    }
+
+    private static boolean ranBeside(Duty duty, String table, IntegerField field, @Nullable Catalog previous) {
+        return previous != null
+                && previous.duties().contains(duty)
+                && previous.windowFields(table).stream()
+                        .anyMatch(known -> known.name().equals(field.name()));
+    }
+
+    /** The stage's fold, made to throw at such a read. */
+    static KeyedFlow.Fold guarded(DeclaredStage stage, Definition job) {
+        List<DeclaredWindow> windows = hiddenFrom(stage, job);
+        if (windows.isEmpty()) return stage.fold();
+        Consumer<IntegerField> check = field -> {
+            for (DeclaredWindow window : windows)
+                if (window.handles.contains(field)) throw new MalformedException(problem(stage, window, field));
+        };
+        return (record, row, context) -> {
+            ((RowEditor) row).checkReads(check);
+            try {
+                stage.fold().apply(record, row, context);
+            } finally {
+                ((RowEditor) row).checkReads(null);
+            }
+        };
+    }
+
+    /** A timer may read what any fold in event time on its table has been allowed to. */
+    private static List<DeclaredWindow> hiddenFrom(DeclaredStage stage, Definition job) {
+        DeclaredTimer timer = timerOf(stage, job);
+        List<DeclaredSequence> folds = job.timing.sequences.stream()
+                .filter(sequence -> timer == null
+                        ? sequence.folds && job.stages.get(sequence.stage).equals(stage)
+                        : timer.inEventTime && sequence.table == stage.table())
+                .toList();
+        if (folds.isEmpty() || folds.stream().anyMatch(sequence -> sequence.folds && sequence.allowsLaterWrites))
+            return List.of();
+        return job.timing.windows.stream()
+                .filter(window -> window.table == stage.table())
+                .toList();
+    }
+
+    private static @Nullable DeclaredTimer timerOf(DeclaredStage stage, Definition job) {
+        return job.timing.timers.stream()
+                .filter(timer -> job.stages.get(timer.stage).equals(stage))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A lambda's class has a field for each variable that its body uses. */
+    private static List<IntegerField> capturedBy(KeyedFlow.Fold fold) {
+        List<IntegerField> captured = new ArrayList<>();
+        if (!fold.getClass().isSynthetic()) return captured;
+        for (Field variable : fold.getClass().getDeclaredFields()) {
+            try {
+                if (variable.trySetAccessible() && variable.get(fold) instanceof IntegerField field)
+                    captured.add(field);
+            } catch (IllegalAccessException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+        return captured;
+    }
+
+    private static String problem(DeclaredStage stage, DeclaredWindow window, IntegerField field) {
+        return ("stage '%s' runs in event time and reads '%s', which %s writes when its clock moves. So a replay would read other figures than the live day."
+                        + " Act on the table's changes() instead, or accept that with inEventTime(...).allowingLaterWrites().fold(...)")
+                .formatted(stage.name(), field.name(), window);
+    }
+}
