@@ -15,7 +15,9 @@ Found by a model that tried the manual's stated exceptions.
 | A letter at the first new name in a record that lacks the field. | Adding a field to a shared topic would make a few letters in every partition, and letters come back out of order. |
 | **The spelling, and then the field's absence.** | Chosen. |
 
-**Fix:** an unknown name with the field's letters is a dead letter at once, and `ingest` refuses such a file. For any other name, `OptionalFields` makes letters once the field has stayed away for 50 records, and ten times its longest earlier gap, while records have a name that is new since it last came. Its counts commit with the partition's position, once the upgrade is finalized.
+**Fix:** an unknown name with the field's letters is a dead letter at once, and `ingest` refuses such a file. For any other name, `OptionalFields` makes letters once the field has stayed away for 50 records, and ten times its longest earlier gap, while records have a name that is new since it last came. The field must have come 30 times: an independent check found that without this, one purchase before 300 views made letters of the views. Its counts commit with the partition's position, once the upgrade is finalized.
+
+**Cost:** a new kind of record that first comes in a run of over 50 makes letters, until `ignores` names its members.
 
 **Still open:** under an unrelated name, the records up to that limit get the default. The letters say so. Nothing shows while other producers of the partition still send the old name, or if producers sent both names before they dropped the old one.
 

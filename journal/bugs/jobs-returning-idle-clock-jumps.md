@@ -6,8 +6,8 @@ Found by a model testing jobs' features.
 
 **Cause:** the time of the last event is noted only while a job declares idleness, and the old note stayed in the clock's row.
 
-**Fix:** a deploy's first tick keeps the note only if the watermark shows that the last tick went by it. Otherwise the silence starts anew. Starting it anew at every deploy would be simpler, but an idle source's windows would then stand still for as long as it had been idle. It belongs to the revised rules.
+**Fix:** a job without idleness clears the note at each tick, so the silence starts anew when idleness returns. It belongs to the revised rules.
 
-**Cost:** a deploy during a silence that is not yet over starts that silence again.
+**A fix that failed.** At first, a deploy's first tick kept the note only if the watermark showed that the last tick had gone by it. An independent check found that this also dropped a good note after a restore, or a deploy soon after a restart. An idle source's watermark then stood still for as long as it had been idle.
 
 **Test:** `WindowsTest.idlenessThatComesBack…`.

@@ -181,6 +181,10 @@ class WindowsTest {
 
                 job.deploy(job(span, true, ofSeconds(30)), Map.of());
                 assertThat(watermark(job.runFor(ofSeconds(5)))).isBetween(before + 44_000, before + 45_000);
+
+                // An outage starts the wait anew, and a deploy meanwhile must not forget the last event.
+                job.advance(ofSeconds(60)).runEpoch().deploy(job(span, true, ofSeconds(30)), Map.of());
+                assertThat(watermark(job.runFor(ofSeconds(35)))).isGreaterThan(before + 135_000);
             }
     }
 

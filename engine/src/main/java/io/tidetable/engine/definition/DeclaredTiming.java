@@ -10,6 +10,7 @@ import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.watermark.SourceWatermark;
+import io.tidetable.engine.window.Idleness;
 import io.tidetable.engine.window.WindowChanges;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -196,7 +197,9 @@ final class DeclaredTiming {
         boolean revised = RevisedRules.holdIn(catalog);
         joins.forEach(join -> join.place(planner, revised));
         if (revised) {
-            clocks.forEach(clock -> clock.watermark.revise(TimerDates.deployed(catalog)));
+            clocks.forEach(clock -> clock.watermark.revise(clockField(catalog, clock.source.name, Idleness.HEARD_AT)
+                    .map(Timing.TimeField::field)
+                    .orElse(-1)));
             sequences.forEach(sequence -> sequence.held.revise());
         }
         List<Timing.Timer> planned = new ArrayList<>();
@@ -273,16 +276,19 @@ final class DeclaredTiming {
                 .map(clock -> new Timing.Addition(
                         clock.sinceMillis(),
                         clock.earlier().stream()
-                                .map(earlier -> catalog.tableIndex(earlier + "_time"))
-                                .filter(table -> table >= 0)
-                                .map(table -> new Timing.TimeField(
-                                        table,
-                                        names(catalog.tables().get(table).fields().stream())
-                                                .indexOf("time")))
-                                .filter(time -> time.field() >= 0)
+                                .flatMap(earlier -> clockField(catalog, earlier, "time").stream())
                                 .toList()))
                 .filter(addition -> !addition.earlier().isEmpty())
                 .toList();
+    }
+
+    /** Where a source's clock has that field, if it has. An earlier job may have declared either. */
+    private static Optional<Timing.TimeField> clockField(Catalog catalog, String source, String name) {
+        int table = catalog.tableIndex(source + "_time");
+        int field = table < 0
+                ? -1
+                : names(catalog.tables().get(table).fields().stream()).indexOf(name);
+        return field < 0 ? Optional.empty() : Optional.of(new Timing.TimeField(table, field));
     }
 
     private List<Timing.Dropped> dropped(Catalog catalog) {

@@ -220,7 +220,7 @@ final class Sequencer {
             record.decodeChecked(at, at + held.length());
             if (record.length(stage.key()) != keyLength || !Memory.equal(record.address(stage.key()), key, keyLength))
                 throw new MalformedException("the record waited under another key than its own");
-            ReplacedFields.check(record);
+            if (plan.revisedRules()) ReplacedFields.check(record);
             made.add(stage.id(), record);
         } catch (MalformedException e) {
             String cause = DeadLetters.describe(e);

@@ -109,7 +109,7 @@ public final class SourceWatermark {
     private final Timer tick;
     private @Nullable Idleness idleness;
     private boolean revised;
-    private long deployedMillis;
+    private int heardAtPosition = -1;
 
     public SourceWatermark(IntegerField eventTime, long latenessMillis, Fields fields) {
         this.eventTime = eventTime;
@@ -133,9 +133,13 @@ public final class SourceWatermark {
         idleness = rule;
     }
 
-    /** Only while the job is being planned. The time is that of the last epoch before its deploy. */
-    public void revise(long deployedMillis) {
-        this.deployedMillis = deployedMillis;
+    /**
+     * Only while the job is being planned.
+     *
+     * @param heardAtPosition where the row has {@link Idleness#HEARD_AT}, from this job or an earlier one, or -1
+     */
+    public void revise(int heardAtPosition) {
+        this.heardAtPosition = heardAtPosition;
         revised = true;
     }
 
@@ -367,11 +371,7 @@ public final class SourceWatermark {
             List<Entry> known = read(row).all();
             known.addFirst(OUTAGE);
             row.set(streams, pack(known));
-            if (idleness != null && row.timer(tick) == 0) {
-                // Only a job without idleness lets the clock stop, and it has noted no event.
-                if (revised) idleness.heard(row, context.timeMillis());
-                row.setTimer(tick, context.timeMillis());
-            }
+            if (idleness != null && row.timer(tick) == 0) row.setTimer(tick, context.timeMillis());
             return;
         }
         if (reported != BACKLOG && awaitsInput(row))
@@ -428,12 +428,13 @@ public final class SourceWatermark {
         kept.addAll(heard);
         row.set(streams, pack(kept));
         if (idleness != null) {
-            long lastTick = firing.get(tick.time());
-            if (revised && lastTick <= deployedMillis)
-                idleness.takeOver(row, row.get(newest), row.get(time) + latenessMillis, lastTick, context.timeMillis());
-            if (context.timeMillis() - lastTick > OUTAGE_MILLIS) idleness.waitAgain(row, context.timeMillis());
+            if (context.timeMillis() - firing.get(tick.time()) > OUTAGE_MILLIS)
+                idleness.waitAgain(row, context.timeMillis());
             long presumed = idleness.presumedTime(row, row.get(newest), context.timeMillis()) - latenessMillis;
             if (presumed > row.get(time)) row.set(time, presumed);
+        } else if (heardAtPosition >= 0) {
+            // This job notes no events, so a later one with idleness must not count from the last that was noted.
+            ((RowEditor) row).setIntegerAt(heardAtPosition, 0);
         }
         if (!heard.isEmpty() || idleness != null) row.setTimer(tick, context.timeMillis());
     }

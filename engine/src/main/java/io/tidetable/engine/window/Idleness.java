@@ -6,13 +6,15 @@ import io.tidetable.api.Table;
 
 /** Notes in a clock's row for how long its source has been silent. All times here are batch times. */
 public final class Idleness {
+    public static final String HEARD_AT = "heard_at";
+
     private final long silenceMillis;
     private final IntegerField heardAt;
     private final IntegerField waitsSince;
 
     public Idleness(Table clock, long silenceMillis) {
         this.silenceMillis = silenceMillis;
-        heardAt = clock.integer("heard_at");
+        heardAt = clock.integer(HEARD_AT);
         waitsSince = clock.integer("waits_since");
     }
 
@@ -25,15 +27,6 @@ public final class Idleness {
     /** After an outage the senders need time to return, so their silence so far proves nothing. */
     public void waitAgain(Row row, long now) {
         row.set(waitsSince, now);
-    }
-
-    /**
-     * For the first tick after a deploy. The job before may have noted nothing, so the row's times count only if the watermark shows that
-     * they did at the last tick.
-     */
-    public void takeOver(Row row, long newestEventMillis, long reachedMillis, long lastTick, long now) {
-        long presumed = presumedTime(row, newestEventMillis, lastTick);
-        if (presumed == 0 || presumed > reachedMillis) heard(row, now);
     }
 
     /** The time that an event of an idle source would have now, or 0 if the source is not idle. */

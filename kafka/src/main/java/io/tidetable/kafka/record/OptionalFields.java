@@ -23,16 +23,21 @@ public final class OptionalFields {
     /**
      * Of a field that has come at least once.
      *
+     * @param times how often it has come, up to {@link #USUAL}
      * @param knownNames how many of the names had been seen when the field last came
      * @param gap the records since then
      */
-    public record Arrivals(int field, int knownNames, long gap, long longestGap) {
+    public record Arrivals(int field, int times, int knownNames, long gap, long longestGap) {
         private boolean isOverdue() {
-            return gap > Math.max(LEAST_GAP, LONGER_BY * longestGap);
+            return times == USUAL && gap > Math.max(LEAST_GAP, LONGER_BY * longestGap);
         }
     }
 
     static final int LEAST_GAP = 50;
+
+    /** Until a field has come so often, its gaps say nothing, and the partition may have kinds of record that have yet to come. */
+    private static final int USUAL = 30;
+
     private static final int LONGER_BY = 10;
     private static final int MAX_NAMES = 128;
 
@@ -76,9 +81,16 @@ public final class OptionalFields {
             if (!shape.lacking().get(field))
                 arrivals.put(
                         field,
-                        new Arrivals(field, places.size(), 0, last == null ? 0 : Math.max(last.gap, last.longestGap)));
+                        last == null
+                                ? new Arrivals(field, 1, places.size(), 0, 0)
+                                : new Arrivals(
+                                        field,
+                                        Math.min(last.times + 1, USUAL),
+                                        places.size(),
+                                        0,
+                                        Math.max(last.gap, last.longestGap)));
             else if (last != null) {
-                var now = new Arrivals(field, last.knownNames, last.gap + 1, last.longestGap);
+                var now = new Arrivals(field, last.times, last.knownNames, last.gap + 1, last.longestGap);
                 arrivals.put(field, now);
                 renamed.set(field, now.isOverdue() && newestName >= now.knownNames);
             }

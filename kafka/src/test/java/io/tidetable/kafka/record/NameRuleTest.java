@@ -110,6 +110,7 @@ class NameRuleTest {
     void newNamesAndOtherKindsOfRecordAreOrdinaryWhileAnOptionalFieldStillComes() {
         settings = List.of("missing=price");
         var rule = new NameRule(settings());
+        assertThat(lettersAmong(rule, 1, "id price")).isZero();
         assertThat(lettersAmong(rule, 500, "id reason")).isZero();
         assertThat(lettersAmong(rule, 500, "id price", "id", "id reason")).isZero();
         assertThat(lettersAmong(rule, 500, "id locale", "id price locale", "id voucher"))
