@@ -88,6 +88,11 @@ public final class RatisControlLog implements ControlLog.Owned {
     }
 
     @Override
+    public void keepLead(Duration time) {
+        host.keepLead(time);
+    }
+
+    @Override
     public void resignFor(List<String> nodes) {
         host.resignFor(nodes);
     }

@@ -11,6 +11,7 @@ import io.tidetable.consensus.voters.Voter;
 import io.tidetable.core.spi.cluster.ControlLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.UUID;
@@ -122,6 +123,16 @@ final class FailoverTest {
                 cluster.node(old).log.resign();
                 return cluster.leader() != old;
             });
+            cluster.commit("under the next leader");
+        }
+    }
+
+    @Test
+    void aLeaderWhoseControllerFallsSilentHandsOver() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 5)) {
+            int old = cluster.leader();
+            cluster.node(old).log.keepLead(Duration.ofMillis(100));
+            await().until(() -> cluster.leader() != old);
             cluster.commit("under the next leader");
         }
     }

@@ -3,6 +3,7 @@ package io.tidetable.consensus;
 import io.tidetable.consensus.net.Dialer;
 import io.tidetable.core.spi.cluster.ControlLog;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -52,6 +53,7 @@ final class TestNode implements ControlLog.Listener, AutoCloseable {
     public void leading(ControlLog.Machine copy) {
         if (leading) fatal.complete(new AssertionError("leading twice"));
         leading = true;
+        log.keepLead(Duration.ofDays(1));
         state.restore(copy.snapshot());
         history.accept(state.lines());
     }

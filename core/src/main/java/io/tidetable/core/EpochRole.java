@@ -8,9 +8,11 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.replica.Checkpointer;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.meter.EpochStep;
+import io.tidetable.core.wal.Updates;
 
 /** Takes events in, and runs epochs over this node's partitions. */
 final class EpochRole implements Role {
@@ -20,6 +22,8 @@ final class EpochRole implements Role {
     private final ClusterState state;
     private final Workers workers;
     private final SourcePlanner sources;
+    private final Checkpointer checkpointer;
+    private final Updates updates;
     private long openedEpoch;
     private long tickNanos;
     private boolean bulkAlone;
@@ -30,6 +34,8 @@ final class EpochRole implements Role {
         this.context = context;
         state = context.state();
         workers = context.workers();
+        checkpointer = rows.checkpointer;
+        updates = log.updates;
         ingest = new IngestService(
                 context,
                 lease,
@@ -76,6 +82,8 @@ final class EpochRole implements Role {
                 context.host().passed(EpochStep.TICKED, state.nextEpoch(), 0);
                 bulkAlone = tick.quotas().bulkAlone();
                 ingest.gatedTables().ticked(tick.version());
+                checkpointer.follow(tick.backpressure());
+                updates.follow(tick.backpressure());
                 ingest.tick(tick);
             }
             case ToExecutor.Opening opening -> {

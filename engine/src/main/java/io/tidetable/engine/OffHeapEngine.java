@@ -218,6 +218,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
         return watchdog.problems();
     }
 
+    @Override
+    public long stuckNanos() {
+        return watchdog.stuckNanos();
+    }
+
     /** Frees each partition once its readers and its writer have left, and waits for none of them. */
     @Override
     public void close() {

@@ -16,11 +16,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -152,6 +155,7 @@ class ConcurrencyTest {
                     () -> rig.send("events", Packing.pack("tarpit")).commit());
             while (rig.engine.problems().isEmpty()) LockSupport.parkNanos(20_000_000);
             List<String> problems = rig.engine.problems();
+            while (rig.engine.stuckNanos() == 0) LockSupport.parkNanos(1_000_000);
             rig.engine.close();
             long held = rig.engine.memoryBytes();
             released.complete(null);
@@ -160,6 +164,39 @@ class ConcurrencyTest {
             assertThat(problems).singleElement().asString().contains("stuck", "stage 'slow' on key 'tarpit'");
             assertThat(held).isPositive();
             assertThatThrownBy(() -> rig.read("rows", "tarpit")).isInstanceOf(Rows.GoneException.class);
+        }
+    }
+
+    @Test
+    void slowRecordsAreNotOneThatIsStuck() throws Exception {
+        var began = new Semaphore(0);
+        var mayEnd = new Semaphore(0);
+        Job slow = job -> {
+            Source events = job.source("events");
+            Table rows = job.table("rows");
+            IntegerField count = rows.integer("count");
+            Set<String> seen = ConcurrentHashMap.newKeySet();
+            var key = events.key("key");
+            events.keyBy(key).fold("slow", rows, (event, row, _) -> {
+                row.add(count, 1);
+                if (!seen.add(event.get(key))) return;
+                began.release();
+                mayEnd.acquireUninterruptibly();
+            });
+        };
+        try (ExecutorService threads = Executors.newSingleThreadExecutor();
+                Rig rig = new Rig(slow, 1, 1)) {
+            Future<?> epoch =
+                    threads.submit(() -> rig.send("events", Packing.pack("a"), Packing.pack("b"), Packing.pack("c"))
+                            .commit());
+            List<Long> atFirstLook = new ArrayList<>();
+            for (int record = 0; record < 3; record++) {
+                began.acquire();
+                atFirstLook.add(rig.engine.stuckNanos());
+                mayEnd.release();
+            }
+            epoch.get();
+            assertThat(atFirstLook).containsOnly(0L);
         }
     }
 

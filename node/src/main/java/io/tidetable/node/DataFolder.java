@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.node.process.Ballast;
 import io.tidetable.node.process.CrashReports;
 import io.tidetable.node.process.NativeFolder;
 import io.tidetable.node.security.PrivateFiles;
@@ -85,6 +86,10 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
         NativeFolder.choose(spare);
     }
 
+    Ballast ballast() {
+        return new Ballast(root, store());
+    }
+
     Path stopwatch() {
         return root.resolve("stopwatch");
     }
@@ -106,7 +111,11 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
         }
         PrivateFiles.closeFolder(CrashReports.in(root).folder());
         FileChannel file = FileChannel.open(PrivateFiles.closeFile(root.resolve("lock")), StandardOpenOption.WRITE);
-        if (file.tryLock() != null) return file;
+        if (file.tryLock() != null) {
+            // The control log cannot start on a full disk.
+            ballast().tend();
+            return file;
+        }
         file.close();
         throw new IOException("another node is running on " + root);
     }

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.engine.time.TimerCounts;
+import io.tidetable.node.process.Ballast;
 import io.tidetable.node.threads.ProtocolThread;
 import java.io.IOException;
 import java.util.Optional;
@@ -80,7 +81,14 @@ final class Supervisor {
     }
 
     /** @throws IOException if the folder cannot be opened at first; later failures of the disk are waited out */
+    @SuppressWarnings("try") // the ballast only needs to be open
     void run() throws IOException {
+        try (Ballast ballast = around.config().folder().ballast().start()) {
+            runIncarnations();
+        }
+    }
+
+    private void runIncarnations() throws IOException {
         long pauseMillis = 0;
         for (boolean first = true; !stopped.isDone(); first = false) {
             long startNanos = System.nanoTime();

@@ -9,6 +9,7 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.Wire;
 import io.tidetable.simulator.world.World;
+import io.tidetable.wire.codec.Format;
 import java.io.PrintStream;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +93,7 @@ final class TrafficMeter implements Watcher {
     @Override
     public void carried(Server from, Server to, Message message) {
         if (from.equals(to)) return;
-        Count one = new Count(1, Envelope.CODEC.size(new Envelope(0, message)));
+        Count one = new Count(1, Envelope.CODEC.size(new Envelope(Format.CURRENT, 0, message)));
         Message kind = message instanceof Mail.Up up ? up.letter().message() : message;
         byKind.merge(kind.getClass().getSimpleName(), one, Count::plus);
         Optional<Server> leader = world.control.leader();

@@ -278,9 +278,20 @@ class FencingTest extends SettlingScript {
 
     @Test
     void aControllerThatIsHeldUpBlamesNobody() {
-        leader().incarnation().holdUp(8 * SECOND);
+        leader().incarnation().holdUp(2 * SECOND);
         world.timeline.runFor(20 * SECOND);
         assertNobodyBlamed();
+    }
+
+    @Test
+    void oneThatIsHeldUpForLongIsReplacedAndIsAloneBlamed() {
+        Server held = leader();
+        held.incarnation().holdUp(8 * SECOND);
+        world.timeline.runFor(20 * SECOND);
+        assertThat(decisions)
+                .noneMatch(Decision.Remove.class::isInstance)
+                .filteredOn(Decision.FenceKeepingHistory.class::isInstance)
+                .containsExactly(new Decision.FenceKeepingHistory(held.name, true));
     }
 
     @Test

@@ -3,8 +3,10 @@ package io.tidetable.storage;
 import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.spi.storage.DiskSpace;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.storage.folder.Folder;
+import io.tidetable.storage.io.Disk;
 import io.tidetable.storage.io.Threads;
 import io.tidetable.storage.segment.ChunkLog;
 import io.tidetable.storage.segment.PartitionIndex;
@@ -29,11 +31,14 @@ final class LoggedChunks implements ChunkStore {
     private final FileJournal journal;
     private final Map<ChunkId.Kind, ChunkLog> logs = new EnumMap<>(ChunkId.Kind.class);
 
+    private final TrialWrites trials;
+    private volatile Disk.Capacity capacity = Disk.Capacity.UNKNOWN;
     private @Nullable ReadSweep gathering;
 
     LoggedChunks(Folder folder, FileJournal journal) throws IOException {
         this.folder = folder;
         this.journal = journal;
+        trials = new TrialWrites(folder, measured -> capacity = measured);
         for (ChunkId.Kind kind : ChunkId.Kind.values()) {
             Threads threads = folder.threads();
             logs.put(
@@ -124,12 +129,18 @@ final class LoggedChunks implements ChunkStore {
 
     @Override
     public void trySync(Consumer<Boolean> worked) {
-        new TrialWrites(folder).trySync(worked);
+        trials.trySync(worked);
     }
 
     @Override
     public void tryRoom(Consumer<Boolean> worked) {
-        new TrialWrites(folder).tryRoom(worked);
+        trials.tryRoom(worked);
+    }
+
+    @Override
+    public DiskSpace space() {
+        Disk.Capacity last = capacity;
+        return new DiskSpace(last.freeBytes(), last.totalBytes(), diskBytes());
     }
 
     /** With the journal's files. */

@@ -7,8 +7,12 @@ import io.tidetable.storage.io.Tasks;
 import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Writes that only show whether the disk works. */
-record TrialWrites(Folder folder) {
+/**
+ * Writes that only show whether the disk works.
+ *
+ * @param measured gets the disk's capacity before each, on any thread
+ */
+record TrialWrites(Folder folder, Consumer<Disk.Capacity> measured) {
     private static final String SYNC_FILE = "probe";
     private static final String ROOM_FILE = "probe-room";
     private static final int ROOM_STEPS = 16;
@@ -32,6 +36,7 @@ record TrialWrites(Folder folder) {
     private void attempt(Tasks.Io io, Consumer<Boolean> worked) {
         folder.tasks().run(folder.threads().trials(), () -> {
             try {
+                measured.accept(folder.disk().capacity());
                 io.run();
             } catch (IOException unwell) {
                 worked.accept(false);

@@ -107,6 +107,11 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public Capacity capacity() {
+        return Capacity.UNKNOWN;
+    }
+
+    @Override
     public int blockBytes() {
         return blockBytes;
     }

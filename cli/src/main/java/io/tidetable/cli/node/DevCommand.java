@@ -1,5 +1,6 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.node.process.QueuedOutput;
 import io.tidetable.tools.cluster.ClusterFolder;
 import io.tidetable.tools.cluster.DevServer;
 import io.tidetable.tools.cluster.LocalNode;
@@ -68,11 +69,11 @@ public final class DevCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        NodeCommand.endOnErrorsOfTheJvm();
+        NodeCommand.prepareProcess();
         DevServer server = DevServer.start(dir, port(), Settings.ofFlags(command, "passed"));
         // All that was acknowledged is on the disk. A stop that was asked for is a success, though Java would exit with
         // the signal's number.
-        Thread stop = new Thread(() -> Runtime.getRuntime().halt(0));
+        Thread stop = new Thread(() -> QueuedOutput.halt(0));
         Runtime.getRuntime().addShutdownHook(stop);
         try (server) {
             describe(server.node());

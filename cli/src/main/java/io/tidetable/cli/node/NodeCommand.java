@@ -4,6 +4,7 @@ import io.tidetable.gateway.Gateway;
 import io.tidetable.node.Server;
 import io.tidetable.node.jobs.RestartSignal;
 import io.tidetable.node.memory.OutOfMemoryExit;
+import io.tidetable.node.process.QueuedOutput;
 import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     static int serve(Server server, Duration handover) throws IOException {
-        endOnErrorsOfTheJvm();
+        prepareProcess();
         CountDownLatch closed = new CountDownLatch(1);
         AtomicBoolean returning = new AtomicBoolean();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handover, returning.get(), closed)));
@@ -78,16 +79,17 @@ public final class NodeCommand implements Callable<Integer> {
         if (closed.getCount() == 0) return;
         // The stop itself may hang, as when nobody reads the log.
         CompletableFuture.delayedExecutor(handover.plus(CLOSE).toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-                .execute(() -> Runtime.getRuntime().halt(1));
+                .execute(() -> QueuedOutput.halt(1));
         try {
             boolean handedOver = server.stop(handover, returning);
-            Runtime.getRuntime().halt(closed.await(CLOSE.toNanos(), TimeUnit.NANOSECONDS) && handedOver ? 0 : 1);
+            QueuedOutput.halt(closed.await(CLOSE.toNanos(), TimeUnit.NANOSECONDS) && handedOver ? 0 : 1);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
     }
 
-    static void endOnErrorsOfTheJvm() {
+    static void prepareProcess() {
+        QueuedOutput.install();
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
         OutOfMemoryExit.install();
     }
@@ -97,8 +99,7 @@ public final class NodeCommand implements Callable<Integer> {
         try {
             LOG.error("thread {} failed", thread.getName(), cause);
         } finally {
-            if (cause instanceof VirtualMachineError && !OutOfMemoryExit.endedThreadOfJob(cause))
-                Runtime.getRuntime().halt(1);
+            if (cause instanceof VirtualMachineError && !OutOfMemoryExit.endedThreadOfJob(cause)) QueuedOutput.halt(1);
         }
     }
 }

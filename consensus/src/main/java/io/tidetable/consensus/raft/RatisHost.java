@@ -208,6 +208,10 @@ public final class RatisHost implements VoterHost {
         running().ifPresent(voterServer -> voterServer.gone(node));
     }
 
+    public void keepLead(Duration time) {
+        running().ifPresent(voterServer -> voterServer.keepLead(time));
+    }
+
     public void extendLoyalty(Duration extra) {
         running().ifPresent(voterServer -> voterServer.extendLoyalty(extra));
     }

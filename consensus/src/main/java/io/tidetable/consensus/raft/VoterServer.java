@@ -5,6 +5,7 @@ import io.tidetable.consensus.voters.View;
 import io.tidetable.consensus.voters.Voter;
 import io.tidetable.consensus.voters.VoterHost;
 import io.tidetable.consensus.voters.VoterSet;
+import io.tidetable.core.spi.cluster.LeadDeadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,6 +60,7 @@ final class VoterServer {
     private final RaftServer.Division division;
     private final Elections elections;
     private final LeadConfirmations confirmations;
+    private final LeadDeadline deadline = new LeadDeadline();
     private final ClientId clientId = ClientId.randomId();
     private final Semaphore roleChanged = new Semaphore(0);
     /** Ratis's asynchronous calls block until the request is appended, so they get a thread. */
@@ -179,6 +181,10 @@ final class VoterServer {
         return both.isEmpty() ? answering : both;
     }
 
+    void keepLead(Duration time) {
+        deadline.renew(time);
+    }
+
     void extendLoyalty(Duration extra) {
         links.setLoyalty(Turns.loyaltyWith(extra));
     }
@@ -222,6 +228,7 @@ final class VoterServer {
         DivisionInfo info = division.getInfo();
         long lastApplied = -1;
         long progressNanos = System.nanoTime();
+        long lookedNanos = progressNanos;
         try {
             while (!applied.stopped()) {
                 long term = info.getCurrentTerm();
@@ -235,6 +242,10 @@ final class VoterServer {
                 else if (System.nanoTime() - progressNanos > STALL.toNanos()) resignFor(List.of());
                 lastApplied = index;
 
+                long now = System.nanoTime();
+                watchController(info.isLeader(), Math.min(now - lookedNanos, 2 * WATCH_INTERVAL.toNanos()));
+                lookedNanos = now;
+
                 if (links.ledWithin(SILENCE)) links.keepConnected(voterSet().voters());
                 Duration pause = info.isLeader() ? WATCH_INTERVAL : elections.look();
                 if (roleChanged.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS)) roleChanged.drainPermits();
@@ -242,6 +253,15 @@ final class VoterServer {
         } catch (InterruptedException | RuntimeException e) {
             if (!applied.stopped()) LOG.warn("{} cannot go on voting", server.getId(), e);
             applied.stop();
+        }
+    }
+
+    /** The controller has a thread and a port of its own. Either can fail while this voter's heartbeats keep off any election. */
+    private void watchController(boolean isLeader, long elapsedNanos) {
+        if (!isLeader) deadline.follow();
+        else if (deadline.hasLapsedAfter(elapsedNanos)) {
+            resignFor(List.of());
+            LOG.warn("handing over the lead: this node's controller hangs, or does not hear most nodes");
         }
     }
 

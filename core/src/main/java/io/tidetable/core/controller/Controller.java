@@ -16,6 +16,7 @@ import io.tidetable.core.controller.input.MissingSenders;
 import io.tidetable.core.controller.input.SenderDirectory;
 import io.tidetable.core.controller.membership.Admissions;
 import io.tidetable.core.controller.membership.Fencing;
+import io.tidetable.core.controller.membership.Hearing;
 import io.tidetable.core.controller.membership.Leases;
 import io.tidetable.core.controller.membership.Outage;
 import io.tidetable.core.controller.membership.Probation;
@@ -67,6 +68,7 @@ final class Controller {
     private final Admissions admissions;
     private final EpochCoordinator coordinator;
     private final Balancer balancer;
+    private final Hearing hearing;
     private final Resignation resignation;
     private final Planner planner;
     private final DamagedCopies damaged;
@@ -100,11 +102,12 @@ final class Controller {
         lone = new LoneSilence(context, tracker, detector, missing::hasPlainSenders);
         fencing = new Fencing(context, tracker, detector, lone, probation);
         admissions = new Admissions(context, tracker, fencing);
-        resignation = new Resignation(context, tracker);
+        hearing = new Hearing(context);
+        resignation = new Resignation(context, tracker, hearing);
         tasks = new TaskTimes(context, detector);
         var costs = new PartitionCosts(state);
         patienceCopies = new PatienceCopies(context, hiccups, detector.patience());
-        coordinator = new EpochCoordinator(context, freshness, leases, tasks, costs, this::step);
+        coordinator = new EpochCoordinator(context, freshness, leases, tasks, costs, tracker.disks(), this::step);
         balancer = new Balancer(context, tracker, tasks, costs);
         planner = context.ports().controlLog().hasOneNode()
                 ? Planner.ofOneNode()
@@ -221,6 +224,7 @@ final class Controller {
 
     /** Returns whether the heartbeat calls for a decision at once. */
     private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
+        hearing.heartbeat(from);
         tracker.heard(from, heartbeat);
         tasks.heard(from, heartbeat);
         statusReporter.heard(heartbeat);
@@ -230,6 +234,8 @@ final class Controller {
     }
 
     void receive(Peer from, ToController message) {
+        if (message instanceof ToController.Join join)
+            hearing.askedToJoin(join.member().peer());
         if (!installed) return;
         if (message instanceof ToController.Join join) admissions.join(join);
         if (!state.isMember(from)) return;

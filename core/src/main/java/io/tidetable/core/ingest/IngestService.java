@@ -3,6 +3,7 @@ package io.tidetable.core.ingest;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.Backpressure;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
@@ -55,6 +56,8 @@ public final class IngestService {
 
     /** The nodes whose memory limit keeps all new events out. None while {@link #only} lets some in. */
     private List<String> full = List.of();
+
+    private Backpressure backpressure = Backpressure.NONE;
 
     /** The outputs whose sinks have used up their budgets. */
     private List<String> fullOutputs = List.of();
@@ -361,6 +364,7 @@ public final class IngestService {
 
     public void tick(ToExecutor.Tick tick) {
         bulkGate.follow(tick.checkpointsBehind());
+        backpressure = tick.backpressure();
         ahead = Set.copyOf(tick.ahead());
         only = Set.copyOf(tick.only());
         full = only.isEmpty() ? tick.full() : List.of();
@@ -373,10 +377,10 @@ public final class IngestService {
         // No epoch is open at a tick. So if this node knows the state of the tick, no epoch can take what it drops now.
         if (tick.version() == version && !state.arrears().any()) {
             streams.forEach(this::refuseIfDropped);
-            if (paused || gate.isClosed() || !full.isEmpty()) streams.forEach(this::refuseHeld);
+            if (paused || gate.isClosed() || lacksRoom()) streams.forEach(this::refuseHeld);
             streams.forEach(this::refuseOutdated);
         }
-        if (paused || gate.isClosed() || !only.isEmpty() || !full.isEmpty()) answer();
+        if (paused || gate.isClosed() || !only.isEmpty() || lacksRoom()) answer();
         reporter.tick(tick);
     }
 
@@ -420,13 +424,20 @@ public final class IngestService {
         boolean starts = stream.isFeed() && state.stream(stream).state().isEmpty();
         if (paused && !starts && !SinkState.isStream(stream.name())) return true;
         if (!gate.passes(stream)) return true;
-        return !full.isEmpty() && !freesMemory(stream) && !FeedGate.onlyDeletes(stream, position);
+        return lacksRoom() && !freesMemory(stream) && !FeedGate.onlyDeletes(stream, position);
+    }
+
+    /** That may last. A wait for checkpoints is short, so batches spend it in the backlog. */
+    private boolean lacksRoom() {
+        return !full.isEmpty() || !backpressure.disks().isEmpty();
     }
 
     private Reply.Refused keptOut(long id) {
         if (paused)
             return new Reply.Refused(
                     id, Refusal.BUSY, "no events are taken, because the job is paused", RefusalDetail.JOB_PAUSED);
+        if (!backpressure.disks().isEmpty())
+            return new Reply.Refused(id, Refusal.BUSY, "no events are taken, because " + backpressure.reason());
         if (gate.isClosed() && full.isEmpty())
             return new Reply.Refused(id, Refusal.BUSY, "no events are taken until the job's feeds have loaded");
         return new Reply.Refused(

@@ -5,6 +5,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.Host;
 import io.tidetable.core.spi.Links;
+import io.tidetable.wire.codec.Format;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,7 +33,8 @@ public final class Health {
     }
 
     /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
-    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob, RowBudget room, int unbuiltStandbys) {
+    public ToController.Vitals vitals(
+            long diskWaitNanos, boolean lacksJob, RowBudget room, int unbuiltStandbys, int lineagePercent) {
         Reading now = read();
         Reading start = checkPeriodBefore(now);
         return new ToController.Vitals(
@@ -45,7 +47,16 @@ public final class Health {
                 lacksJob,
                 stalls(),
                 room,
-                unbuiltStandbys);
+                unbuiltStandbys,
+                strain(lineagePercent));
+    }
+
+    private ToController.Strain strain(int lineagePercent) {
+        if (Format.V9.isAfter(context.state().format())) return ToController.Strain.NONE;
+        return new ToController.Strain(
+                context.ports().chunks().space(),
+                lineagePercent,
+                context.ports().engine().stuckNanos());
     }
 
     private Reading read() {

@@ -9,10 +9,13 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.OutputDeadline;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.core.spi.storage.DiskSpace;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import io.tidetable.wire.view.Problem;
 import java.util.List;
@@ -106,7 +109,18 @@ public sealed interface ToController extends Message {
             boolean lacksJob,
             List<Stall> stalls,
             RowBudget room,
-            int unbuiltStandbys) {}
+            int unbuiltStandbys,
+            @Since(Format.V9) Strain strain) {}
+
+    /**
+     * How near a node is to the point at which it cannot go on.
+     *
+     * @param lineagePercent how much of its budget for lineage it has used
+     * @param stuckNanos for how long one of its workers has been at one record
+     */
+    record Strain(DiskSpace disk, int lineagePercent, long stuckNanos) {
+        public static final Strain NONE = new Strain(DiskSpace.UNKNOWN, 0, 0);
+    }
 
     /**
      * A node's processor time in about the last half of a check period, scaled to a whole one.

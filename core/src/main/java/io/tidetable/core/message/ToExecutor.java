@@ -9,6 +9,8 @@ import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.core.spi.engine.WatermarkPosition;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import java.util.List;
 
@@ -41,7 +43,8 @@ public sealed interface ToExecutor extends Message {
             List<EpochRun.StreamHash> only,
             List<WatermarkPosition> clocks,
             List<String> full,
-            List<String> checkpointsBehind)
+            List<String> checkpointsBehind,
+            @Since(Format.V9) Backpressure backpressure)
             implements Order {}
 
     /**

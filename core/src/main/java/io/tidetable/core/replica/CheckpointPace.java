@@ -3,15 +3,17 @@ package io.tidetable.core.replica;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.Backpressure;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.spi.engine.Engine;
+import java.time.Duration;
 import java.util.List;
 
 /**
  * Decides how fast this node's checkpoints go, as one share of the bulk rate, and when they give way. Updates wait for the
  * disk behind one, and a later one covers more lineage for the same bytes. So only a large repair, a debt far over its
- * limit, or a shortage of memory gets the full pace.
+ * limit, or a shortage of memory gets the full pace. They are <i>rushed</i> beyond it where input would otherwise have to wait.
  */
 final class CheckpointPace {
 
@@ -31,6 +33,14 @@ final class CheckpointPace {
 
     /** Epochs are long if reads have been so many intervals old. At two they are stale. */
     private static final double LONG_INTERVALS = 1.3;
+
+    /** From so much of the budget for lineage, bulk input waits. */
+    private static final int BEHIND_PERCENT = 50;
+
+    /** This is below the point at which events wait, so checkpoints do not slow down each time that some are let in. */
+    private static final int RUSH_PERCENT = 75;
+
+    private static final double UNLIMITED_BYTES_PER_SECOND = Long.MAX_VALUE;
 
     private static final double MIN_PACE = 1.0 / 32;
     private static final double MIN_REPAIR_PACE = 1.0 / 8;
@@ -59,6 +69,8 @@ final class CheckpointPace {
     private double forDebt = MIN_PACE;
     private double forRepair;
     private boolean behind;
+    private int lineagePercent;
+    private boolean disksAreShort;
     private long seenNanos;
     private long calmNanos;
     private long watchedNanos;
@@ -83,7 +95,10 @@ final class CheckpointPace {
      */
     void watch(long writingAgeNanos, long writingBytes) {
         ReplayDebt.Total debt = replicas.totals().debt();
-        behind = debt.bytes() + writingBytes >= FULL_PACE_PRESSURE * tuning.lineageBytes()
+        lineagePercent = ReplayDebt.percentOfBudget(
+                replicas.totals().unrecordedNanos(), debt.bytes() + writingBytes, tuning, state.intervalNanos());
+        behind = lineagePercent >= BEHIND_PERCENT
+                || debt.bytes() + writingBytes >= FULL_PACE_PRESSURE * tuning.lineageBytes()
                 || debt.growthBytes() >= FULL_PACE_PRESSURE * debt.mostGrowthBytes(tuning);
         long now = context.now();
         if (calm()) calmNanos = now;
@@ -138,6 +153,7 @@ final class CheckpointPace {
     /** A full node stops the input, so there is no backlog being worked off to give way to. */
     boolean givesWay() {
         return !calm()
+                && !isRushed()
                 && !(context.memoryFull() && state.layout().settled())
                 && context.now() - calmNanos
                         < GIVE_WAY_STALLS * tuning.stallAfter().toNanos();
@@ -148,8 +164,28 @@ final class CheckpointPace {
         return share() * Pacer.CATCH_UP_SPEED <= 1 && calm();
     }
 
-    /** In bytes a second, or 0 while no repair is to be made. */
-    double ofRepair() {
+    /** No epoch commits during a recovery, so no lineage is added, and the recovery goes first. */
+    private boolean isRushed() {
+        return (lineagePercent >= RUSH_PERCENT || disksAreShort)
+                && state.layout().settled();
+    }
+
+    int lineagePercent() {
+        return lineagePercent;
+    }
+
+    void follow(Backpressure backpressure) {
+        disksAreShort = !backpressure.disks().isEmpty();
+    }
+
+    /** The age of lineage at which a checkpoint is due. A file of lineage is freed only once all its partitions have had one. */
+    Duration mostAge() {
+        return disksAreShort ? tuning.stallAfter() : tuning.checkpointAge();
+    }
+
+    /** The pace that parts which are already queued take on, in bytes a second. It is 0 unless a repair or input waits for them. */
+    double least() {
+        if (isRushed()) return UNLIMITED_BYTES_PER_SECOND;
         return givesWay() ? 0 : forRepair * tuning.bulkBytesPerSecond();
     }
 
@@ -181,7 +217,7 @@ final class CheckpointPace {
 
     /** Repairs wait behind the checkpoints that are under way, so those take on their pace. */
     private double share() {
-        if (shortOfMemory() || (behind && !givesWay())) return 1;
+        if (shortOfMemory() || isRushed() || (behind && !givesWay())) return 1;
         return givesWay() ? forDebt : Math.max(forDebt, forRepair);
     }
 

@@ -4,6 +4,7 @@ import io.tidetable.core.config.Tuning;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -56,6 +57,7 @@ final class CheckpointQueue {
             Context context,
             List<Replica> serving,
             ReplayDebt.Total debt,
+            Duration mostAge,
             Predicate<Replica> writing,
             Predicate<Replica> hasShrunk) {
         ClusterState state = context.state();
@@ -66,7 +68,7 @@ final class CheckpointQueue {
         long now = context.now();
         long committed = state.committed();
         long wholeEpoch = state.wholeEpoch();
-        long mostAgeNanos = tuning.checkpointAge().toNanos();
+        long mostAgeNanos = mostAge.toNanos();
 
         boolean settled = state.layout().settled();
         boolean verified = context.ports().scrubber().hasVerifiedAll();

@@ -3,6 +3,7 @@ package io.tidetable.core.replica;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.Backpressure;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.Checkpoints;
 import io.tidetable.core.metadata.ClusterState;
@@ -131,7 +132,7 @@ public final class Checkpointer {
         pace.watch(
                 writingAgeNanos(),
                 jobs.values().stream().mapToLong(job -> job.covered.bytes()).sum());
-        pacer.keepAtLeast(pace.ofRepair());
+        pacer.keepAtLeast(pace.least());
         pacer.advance();
         while (mayStartAnother()) {
             Optional<Replica> due = mostDue();
@@ -169,7 +170,12 @@ public final class Checkpointer {
             awaitsHeads |= replica.needsNewHead;
         }
         return new CheckpointQueue(
-                context, serving, ReplayDebt.total(serving, context.now()), this::isWriting, this::hasShrunk);
+                context,
+                serving,
+                ReplayDebt.total(serving, context.now()),
+                pace.mostAge(),
+                this::isWriting,
+                this::hasShrunk);
     }
 
     private boolean isWriting(Replica replica) {
@@ -198,6 +204,16 @@ public final class Checkpointer {
     /** Whether epochs must run even without input: to sweep many deleted rows out of memory, or to move a head so that a base can follow. */
     public boolean awaitsEpochs() {
         return state.committed() < sweptByEpoch || awaitsHeads;
+    }
+
+    /** How much of its budget for lineage this node has used. */
+    public int lineagePercent() {
+        return pace.lineagePercent();
+    }
+
+    /** Call at each tick. Another node's disk holds this node's lineage too. */
+    public void follow(Backpressure backpressure) {
+        pace.follow(backpressure);
     }
 
     /** Whether bulk input must wait for this node's checkpoints. */

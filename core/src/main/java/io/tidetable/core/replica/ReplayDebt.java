@@ -9,6 +9,14 @@ final class ReplayDebt {
     private static final int LEAST_GROWTH_CHUNKS = 32;
     private static final int GROWTH_DIVISOR = 32;
 
+    /** The budget for lineage is so many times the size and the replay time at which checkpoints start. */
+    private static final int BUDGET_LIMITS = 6;
+
+    /** No checkpoint can keep lineage below what a few epochs leave, so lower settings do not shrink the budget any further. */
+    private static final int LEAST_BUDGET_EPOCH_SIZES = 2;
+
+    private static final int LEAST_BUDGET_INTERVALS = 16;
+
     /** Its multiples spread evenly between whole numbers, however few are taken. */
     private static final double GOLDEN_RATIO = 0.6180339887;
 
@@ -39,6 +47,17 @@ final class ReplayDebt {
             double ofGrowth = (double) growthBytes / mostGrowthBytes(tuning);
             return Math.max(Math.max(ofTime, ofAge), Math.max(ofGrowth, (double) bytes / tuning.lineageBytes()));
         }
+    }
+
+    /** How much of a node's budget so much lineage takes. Events wait from 100. See journal/a-budget-for-lineage.md. */
+    static int percentOfBudget(long nanos, long bytes, Tuning tuning, long intervalNanos) {
+        double mostNanos = Math.max(
+                BUDGET_LIMITS * (double) tuning.replayDebt().toNanos(),
+                LEAST_BUDGET_INTERVALS * (double) intervalNanos);
+        double mostBytes = Math.max(
+                BUDGET_LIMITS * (double) tuning.lineageBytes(),
+                LEAST_BUDGET_EPOCH_SIZES * (double) tuning.epochBytes());
+        return (int) (100 * Math.max(nanos / mostNanos, bytes / mostBytes));
     }
 
     /** What share of its base the last delta of a node has replaced. A partition that has written none goes by that. */

@@ -6,6 +6,7 @@ import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.Backpressure;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.IdLife;
 import io.tidetable.core.metadata.ClusterState;
@@ -72,6 +73,7 @@ public final class Updates {
     private List<Parked> parked = new ArrayList<>();
     private long parkedBytes;
     private long lastCut;
+    private Backpressure backpressure = Backpressure.NONE;
     private String lastAccount = "";
     private byte[] lastAccountBytes = {};
 
@@ -194,6 +196,11 @@ public final class Updates {
         return true;
     }
 
+    /** Call at each tick. */
+    public void follow(Backpressure latest) {
+        backpressure = latest;
+    }
+
     private void followMemory() {
         double pressure = context.inputPressure().get();
         Catalog catalog = state.job().catalog();
@@ -233,6 +240,8 @@ public final class Updates {
             update.refuse(
                     Refusal.BUSY,
                     "memory is at its limit, and the room for updates is used up, so only deletes are taken");
+        } else if (backpressure.refuses(update.body.delete())) {
+            update.refuse(Refusal.BUSY, "updates must wait, because " + backpressure.reason());
         } else if (!update.conditional && logs.sums().cannotCheck(update)) {
             update.refuse(
                     Refusal.BUSY,

@@ -34,6 +34,13 @@ public final class Activity {
     private volatile String stream = "";
     private long offeredNanos = System.nanoTime();
 
+    /** Tells slow records from one that never ends, since the clock is read for only some. */
+    private final AtomicLong records = new AtomicLong();
+
+    // What the watchdog saw at its last look, and since when it has seen that.
+    private long seenProgress = IDLE;
+    private long seenNanos;
+
     public Activity(Plan plan) {
         this.plan = plan;
         counts = new WorkCounts(plan);
@@ -67,18 +74,32 @@ public final class Activity {
         this.stream = stream;
     }
 
-    public void atOffset(long offset) {
+    private void nextRecord() {
         heap.nextRecord();
+        records.setOpaque(records.getPlain() + 1);
+    }
+
+    public void atOffset(long offset) {
+        nextRecord();
         Memory.putLong(address, READING | offset);
     }
 
     /** @param key the slot of the record's key */
     public void at(int stage, Slots record, int key) {
-        heap.nextRecord();
+        nextRecord();
         long keySlot = record.slots() + key;
         int length = Math.min(Memory.getInt(keySlot), Limits.KEY_BYTES);
         Memory.putLong(address, (long) stage << 32 | length);
         Memory.append(Memory.getLong(keySlot + Slots.ADDRESS), address + Long.BYTES, length);
+    }
+
+    /** For the watchdog's thread. */
+    long stuckNanos(long now) {
+        long since = sinceNanos.get();
+        long progress = since + records.getOpaque();
+        if (since == IDLE || progress != seenProgress) seenNanos = now;
+        seenProgress = progress;
+        return now - seenNanos;
     }
 
     Duration stalledFor() {

@@ -40,6 +40,14 @@ public final class Watchdog {
         return problems;
     }
 
+    public long stuckNanos() {
+        long now = System.nanoTime();
+        return running.stream()
+                .mapToLong(activity -> activity.stuckNanos(now))
+                .max()
+                .orElse(0);
+    }
+
     public void watch(Activity activity) {
         running.add(activity);
     }

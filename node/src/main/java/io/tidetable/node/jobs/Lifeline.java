@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.node.process.QueuedOutput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.FunctionDescriptor;
@@ -60,7 +61,7 @@ public final class Lifeline {
 
     static void exitForRestart(String reason) {
         LOG.warn("ending this process: {}", reason);
-        Runtime.getRuntime().halt(EXIT_FOR_RESTART);
+        QueuedOutput.halt(EXIT_FOR_RESTART);
     }
 
     Bulletin bulletin() {
@@ -93,7 +94,7 @@ public final class Lifeline {
             silent = heardNanos == seenNanos ? silent + 1 : 0;
             seenNanos = heardNanos;
         }
-        // The log is a pipe to the node, so writing to it could block.
+        // The log is a pipe to the node, so there is no point in waiting for it.
         Runtime.getRuntime().halt(EXIT_FOR_RESTART);
     }
 }

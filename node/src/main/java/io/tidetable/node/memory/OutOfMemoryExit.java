@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.heap.JobFrames;
+import io.tidetable.node.process.QueuedOutput;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -111,6 +112,7 @@ public final class OutOfMemoryExit {
         if (!exiting) {
             exiting = true;
             beforeExit.run();
+            QueuedOutput.drainStandard();
         }
         Runtime.getRuntime().halt(EXIT_CODE);
     }

@@ -3,6 +3,7 @@ package io.tidetable.node.process;
 import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.spi.storage.DiskSpace;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,11 @@ public record ChunksAndReports(ChunkStore chunks, CrashReports reports) implemen
     @Override
     public long diskBytes() {
         return chunks.diskBytes();
+    }
+
+    @Override
+    public DiskSpace space() {
+        return chunks.space();
     }
 
     @Override

@@ -8,6 +8,11 @@ import java.util.List;
 /** Leaves out all syncs. Files that are written through the page cache, and soon deleted, then take no time from the node's real disk. */
 public record UnsyncedDisk(Disk disk) implements Disk {
     @Override
+    public Capacity capacity() throws IOException {
+        return disk.capacity();
+    }
+
+    @Override
     public int blockBytes() {
         return disk.blockBytes();
     }

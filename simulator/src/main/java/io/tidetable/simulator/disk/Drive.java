@@ -1,6 +1,7 @@
 package io.tidetable.simulator.disk;
 
 import io.tidetable.simulator.time.Dice;
+import io.tidetable.storage.io.Disk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,8 @@ public final class Drive {
     private boolean rotten;
     private boolean full;
     private boolean isCopy;
+    private long totalBytes;
+    private long foreignBytes;
     private int syncsToFail;
     private int damages;
     private String failingFiles = "";
@@ -50,6 +53,23 @@ public final class Drive {
 
     public long bytes() {
         return folder.values().stream().mapToLong(Inode::size).sum();
+    }
+
+    /** Without this, it has no size. */
+    public void limit(long totalBytes, long foreignBytes) {
+        this.totalBytes = totalBytes;
+        this.foreignBytes = foreignBytes;
+    }
+
+    public Disk.Capacity capacity() {
+        return totalBytes == 0
+                ? Disk.Capacity.UNKNOWN
+                : new Disk.Capacity(Math.max(0, totalBytes - foreignBytes - bytes()), totalBytes);
+    }
+
+    boolean hasRoomFor(long moreBytes) {
+        return moreBytes <= 0
+                || (!full && (totalBytes == 0 || moreBytes <= capacity().freeBytes()));
     }
 
     public void setFull(boolean full) {

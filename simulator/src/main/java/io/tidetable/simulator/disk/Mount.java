@@ -39,6 +39,11 @@ public final class Mount implements Disk {
     }
 
     @Override
+    public Capacity capacity() {
+        return drive.capacity();
+    }
+
+    @Override
     public int blockBytes() {
         return blockBytes;
     }
@@ -108,7 +113,7 @@ public final class Mount implements Disk {
         public void write(ByteBuffer from, long offset) throws IOException {
             change();
             if (drive.failsWrites(name)) throw new InjectedException("input/output error");
-            if (drive.full() && offset + from.remaining() > inode.size())
+            if (!drive.hasRoomFor(offset + from.remaining() - inode.size()))
                 throw new InjectedException("no space left on device");
             inode.write(from, aligned(from, offset));
         }

@@ -86,6 +86,7 @@ public final class ControlGroup {
         if (deposed == null) return;
         world.trace.note(deposed.server + " no longer leads");
         leader = null;
+        deposed.deadline.follow();
         for (int kept = world.dice.between(0, proposals.size()); kept > 0; kept--) apply(proposals.remove());
         strand();
         electionAt = world.now() + world.dice.spread(MILLI, 300 * MILLI);
@@ -122,10 +123,17 @@ public final class ControlGroup {
             leader.confirm();
             voters.tend(leader.server);
             scheduleCommit();
+            if (leader.deadline.hasLapsedAfter(TICK_NANOS)) replaceLapsed(leader);
         } else if (world.now() >= electionAt) {
             if (leader != null) depose();
             else elect();
         }
+    }
+
+    private void replaceLapsed(ControlMember lapsed) {
+        world.trace.count("lapsed leads", 1);
+        passedOver = List.of(lapsed.server.name);
+        depose();
     }
 
     private void elect() {

@@ -1,6 +1,7 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.LeadDeadline;
 import io.tidetable.core.spi.cluster.VoterCandidates;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ final class ControlMember implements ControlLog {
 
     final Server server;
     final long startedAt;
+    final LeadDeadline deadline = new LeadDeadline();
     long extraLoyaltyNanos;
     private @Nullable Listener listener;
     private Executor executor = Runnable::run;
@@ -47,6 +49,11 @@ final class ControlMember implements ControlLog {
     public OptionalLong unconfirmedNanos() {
         if (heard == null || heard.confirmedAt == 0) return OptionalLong.empty();
         return OptionalLong.of(server.world.now() - heard.confirmedAt);
+    }
+
+    @Override
+    public void keepLead(Duration time) {
+        if (group().leads(this)) deadline.renew(time);
     }
 
     @Override

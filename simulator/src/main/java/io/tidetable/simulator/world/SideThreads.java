@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /** An incarnation's workers and disk threads. Each task takes a time of its own, so they finish in any order. */
 final class SideThreads implements Workers {
-    private final Server server;
+    final Server server;
     private final World world;
     private final ProtocolThread protocol;
     private final SpillArea spill;

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The real engine, less what it takes from the real clock: its measured times and its watch for code that hangs. */
@@ -41,6 +42,7 @@ final class SteadyEngine implements Engine {
     private final OffHeapEngine real;
 
     private final Set<JobSpec> unloadableJobs;
+    private @Nullable StuckWorkers stuck;
 
     SteadyEngine(Job job, Set<JobSpec> unloadableJobs, SpillFile spill, SpillSizes sizes) {
         this.real = new OffHeapEngine(_ -> job, FOLD_TWICE_EVERY, spill, sizes);
@@ -71,7 +73,12 @@ final class SteadyEngine implements Engine {
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         Program program = real.load(job, catalog, partitions);
         if (unloadableJobs.stream().anyMatch(job::isLike)) throw new IllegalArgumentException("a file is missing");
-        return new SteadyProgram(program, LedgerJob.hangs(job));
+        return new SteadyProgram(program, workers -> mayHang(job, (SideThreads) workers));
+    }
+
+    private Workers mayHang(JobSpec job, SideThreads workers) {
+        Server server = workers.server;
+        return LedgerJob.hangs(job) || server.handicaps.workersHang ? new StuckWorkers(server.world) : workers;
     }
 
     @Override
@@ -118,6 +125,11 @@ final class SteadyEngine implements Engine {
     }
 
     @Override
+    public long stuckNanos() {
+        return stuck == null ? 0 : stuck.world.now() - stuck.sinceNanos;
+    }
+
+    @Override
     public List<String> problems() {
         return List.of();
     }
@@ -126,17 +138,27 @@ final class SteadyEngine implements Engine {
         real.close();
     }
 
-    private static final class StuckWorkers implements Workers {
+    private final class StuckWorkers implements Workers {
+        private final World world;
+        private final long sinceNanos;
+
+        StuckWorkers(World world) {
+            this.world = world;
+            sinceNanos = world.now();
+        }
+
         @Override
         public int count() {
             return 1;
         }
 
         @Override
-        public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {}
+        public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
+            if (stuck == null) stuck = this;
+        }
     }
 
-    private record SteadyProgram(Program real, boolean hangs) implements Program {
+    private record SteadyProgram(Program real, UnaryOperator<Workers> mayHang) implements Program {
         @Override
         public int rounds() {
             return real.rounds();
@@ -154,7 +176,7 @@ final class SteadyEngine implements Engine {
 
         @Override
         public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
-            return new SteadyRun(real.begin(epoch, timeMillis, tasks, routing, hangs ? new StuckWorkers() : workers));
+            return new SteadyRun(real.begin(epoch, timeMillis, tasks, routing, mayHang.apply(workers)));
         }
 
         @Override

@@ -23,6 +23,13 @@ public interface Disk extends Closeable {
         void sync() throws IOException;
     }
 
+    /** The size of a file system, and what this process may still write to it. */
+    record Capacity(long freeBytes, long totalBytes) {
+        public static final Capacity UNKNOWN = new Capacity(0, 0);
+    }
+
+    Capacity capacity() throws IOException;
+
     /** A power of two, 8 or more. */
     int blockBytes();
 

@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public final class FileDisk implements Disk {
     private static final int SLAB_BYTES = 2 << 20;
 
     private final Path folder;
+    private final FileStore volume;
     private final int blockBytes;
     /** Null with direct I/O. */
     private final @Nullable PageCache cache;
@@ -43,11 +45,12 @@ public final class FileDisk implements Disk {
     /** What is left of the memory from which buffers are cut. */
     private ByteBuffer slab = ByteBuffer.allocate(0);
 
-    private FileDisk(Path folder, int blockBytes, DiskIo io, LongFunction<MemorySegment> memory) {
+    private FileDisk(Path folder, DiskIo io, LongFunction<MemorySegment> memory) throws IOException {
         this.memory = memory;
         this.cache = io == DiskIo.BUFFERED ? new PageCache() : null;
         this.folder = folder;
-        this.blockBytes = blockBytes;
+        volume = Files.getFileStore(folder);
+        blockBytes = (int) volume.getBlockSize();
     }
 
     /** By name, because javac warns of any direct use of this option and cannot be told not to. */
@@ -69,7 +72,7 @@ public final class FileDisk implements Disk {
     /** @param memory gives the memory for buffers. A direct write from a huge page takes a fifth less time. */
     public static FileDisk lock(Path path, DiskIo io, LongFunction<MemorySegment> memory) throws IOException {
         Path folder = Durably.createFolder(path).toRealPath();
-        var disk = new FileDisk(folder, (int) Files.getFileStore(folder).getBlockSize(), io, memory);
+        var disk = new FileDisk(folder, io, memory);
         if (!LOCKED.add(folder)) throw new IOException(folder + " is already open in this process");
         try {
             var lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -80,6 +83,11 @@ public final class FileDisk implements Disk {
             disk.close();
             throw e;
         }
+    }
+
+    @Override
+    public Capacity capacity() throws IOException {
+        return new Capacity(volume.getUsableSpace(), volume.getTotalSpace());
     }
 
     @Override

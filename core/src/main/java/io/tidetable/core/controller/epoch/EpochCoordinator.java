@@ -3,6 +3,7 @@ package io.tidetable.core.controller.epoch;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.controller.context.Tally;
+import io.tidetable.core.controller.health.DiskRoom;
 import io.tidetable.core.controller.health.TaskTimes;
 import io.tidetable.core.controller.input.Freshness;
 import io.tidetable.core.controller.input.InputAdmission;
@@ -64,6 +65,7 @@ public final class EpochCoordinator {
     private final Leases leases;
     private final TaskTimes tasks;
     private final PartitionCosts costs;
+    private final DiskRoom disks;
     private final Runnable wake;
     private final InputAdmission input;
     private final EpochTime time;
@@ -102,6 +104,7 @@ public final class EpochCoordinator {
             Leases leases,
             TaskTimes tasks,
             PartitionCosts costs,
+            DiskRoom disks,
             Runnable wake) {
         this.context = context;
         this.state = context.state();
@@ -109,6 +112,7 @@ public final class EpochCoordinator {
         this.leases = leases;
         this.tasks = tasks;
         this.costs = costs;
+        this.disks = disks;
         this.wake = wake;
         reports = new Reports(context, wake);
         orders = new Orders(context);
@@ -153,7 +157,7 @@ public final class EpochCoordinator {
         lastUpdates.ticked();
         freshness.ticked(now, reports.asked());
         passed(EpochStep.TICKING, state.nextEpoch(), 0);
-        ToExecutor.Tick message = input.tick(++tick, now);
+        ToExecutor.Tick message = input.tick(++tick, disks.backpressure(), now);
         reports.asked().forEach(member -> context.send(member, message));
         context.after(beat.latestNanos() - now, wake);
     }

@@ -42,6 +42,9 @@ final class EpochProblems {
         if (!input.full().isEmpty())
             problems.add(Problem.Code.MEMORY_FULL.fault(
                     "input is pushed back on, because memory is at its limit on " + input.full()));
+        input.backpressure()
+                .map(reason -> Problem.Code.INPUT_HELD.fault("input is pushed back on, because " + reason))
+                .ifPresent(problems::add);
         problems.addAll(watermarks.problems());
         restore.problem().ifPresent(problems::add);
         input.problem().map(Problem.Code.INPUT_HELD::fault).ifPresent(problems::add);

@@ -16,6 +16,9 @@ public enum HealthSignal {
 
     /** For how long it has lately held up epochs for lack of processor time; see {@link Starvation}. */
     STARVATION("it is short of processor time", true),
+    /** For how long one of its workers has been at one record, though it could have had a core; see {@link StuckWorkers}. */
+    STUCK("one of its workers is stuck", true),
+
     /** For how much of the last check period its process was kept from running. */
     PAUSES("it keeps pausing", false),
 
@@ -56,7 +59,7 @@ public enum HealthSignal {
     long allowedNanos(Tuning tuning, long intervalNanos) {
         return switch (this) {
             case SILENCE -> tuning.suspectAfter().toNanos();
-            case LINK, DISK -> tuning.stallAfter().toNanos();
+            case LINK, DISK, STUCK -> tuning.stallAfter().toNanos();
             case STARVATION -> tuning.roundNanos();
             case PAUSES -> (long) (PAUSED_SHARE * tuning.roundNanos());
             case DELAYS -> Long.MAX_VALUE;
@@ -82,6 +85,8 @@ public enum HealthSignal {
             case ANSWERS -> ANSWERS_MARGIN;
             // It is a comparison already.
             case STARVATION -> 0;
+            // Fencing tells a sick machine from a job that hangs everywhere.
+            case STUCK -> 0;
             default -> MARGIN;
         };
     }

@@ -29,6 +29,8 @@ public final class HeartbeatTracker {
     private final Map<Peer, Heard> latest = new LinkedHashMap<>();
     private final Set<Peer> inDoubt = new HashSet<>();
     private final Starvation starvation;
+    private final StuckWorkers stuck;
+    private final DiskRoom disks;
     private final boolean survivor;
     private List<Peer> members = List.of();
     private List<VoterCandidates.Candidate> candidates = List.of();
@@ -40,11 +42,15 @@ public final class HeartbeatTracker {
         this.detector = detector;
         state = context.state();
         starvation = new Starvation(state, context.tuning());
+        stuck = new StuckWorkers(context.tuning());
+        disks = new DiskRoom(state);
         survivor = state.isMember(context.self());
         state.members().forEach(member -> inDoubt.add(member.peer()));
         long allowedNanos = context.tuning().suspectAfter().toNanos();
         // A predecessor that has used up its allowance is then fenced by the takeover's own record.
         long silentNanos = Math.clamp(unheardNanos, (long) (PREDECESSOR_SILENCE * allowedNanos), allowedNanos);
+        // No election takes so long. The last lead has lapsed, and the cause may have been this node and most others.
+        if (unheardNanos > context.tuning().stallAfter().toNanos()) silentNanos = 0;
         if (!state.controller().equals(context.self()))
             detector.note(state.controller(), HealthSignal.SILENCE, silentNanos);
     }
@@ -56,6 +62,7 @@ public final class HeartbeatTracker {
         List<Peer> now = state.members().stream().map(Member::peer).toList();
         if (now.equals(members)) return;
         members = now;
+        disks.follow();
         latest.keySet().removeIf(peer -> !state.isMember(peer));
         inDoubt.removeIf(peer -> !state.isMember(peer));
     }
@@ -70,6 +77,7 @@ public final class HeartbeatTracker {
         inDoubt.remove(from);
         ToController.Vitals vitals = heartbeat.vitals();
         detector.heard(from);
+        disks.heard(from, vitals.strain());
         detector.note(from, HealthSignal.DISK, vitals.diskWaitNanos());
         detector.note(from, HealthSignal.PAUSES, vitals.pausedNanos());
         detector.note(from, HealthSignal.DELAYS, vitals.delayedNanos());
@@ -79,11 +87,13 @@ public final class HeartbeatTracker {
     public void age(long elapsedNanos, boolean epochsAreLate) {
         starvation.age(elapsedNanos, epochsAreLate, this::coresOf);
         members.forEach(member -> detector.note(member, HealthSignal.STARVATION, starvation.nanos(member)));
+        stuck.age(elapsedNanos, recentVitals());
+        members.forEach(member -> detector.note(member, HealthSignal.STUCK, stuck.nanos(member)));
         stalledLinks = StalledLinks.of(heartbeats(), state);
         Map<Peer, Long> blamed = stalledLinks.blame(state, peer -> inDoubt(peer) || detector.silent(peer));
         members.forEach(member -> detector.note(member, HealthSignal.LINK, blamed.getOrDefault(member, 0L)));
         detector.note(context.self(), HealthSignal.SILENCE, 0);
-        if (detector.endsCheckPeriod(elapsedNanos)) detector.note(lateAnswers());
+        if (detector.endsCheckPeriod(elapsedNanos)) detector.note(new LateAnswers(recentVitals(), state));
         detector.age(elapsedNanos);
     }
 
@@ -95,13 +105,22 @@ public final class HeartbeatTracker {
     }
 
     /** A member that has not been heard lately is no witness, and its silence speaks for itself. */
-    private LateAnswers lateAnswers() {
+    private Map<Peer, ToController.Vitals> recentVitals() {
         long periodNanos = context.tuning().roundNanos();
         Map<Peer, ToController.Vitals> vitals = new LinkedHashMap<>();
         latest.forEach((peer, heard) -> {
             if (context.now() - heard.nanos < periodNanos) vitals.put(peer, heard.heartbeat.vitals());
         });
-        return new LateAnswers(vitals, state);
+        return vitals;
+    }
+
+    public DiskRoom disks() {
+        return disks;
+    }
+
+    /** How many members have a worker that has stood still for a check period. */
+    public int stuckNodes() {
+        return stuck.count();
     }
 
     public StalledLinks stalledLinks() {

@@ -8,6 +8,7 @@ import io.tidetable.core.spi.cluster.Peer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -47,12 +48,17 @@ final class Starvation {
 
     private List<Peer> starved(Function<Peer, ToController.Cores> heard) {
         List<Member> working = state.nodes().fitMembers();
-        if (working.isEmpty()) return List.of();
+        // Beside members that have no work, any that has would look starved.
+        Set<Peer> owning = Set.copyOf(state.layout().owners());
+        List<Member> owners = working.stream()
+                .filter(member -> owning.contains(member.peer()))
+                .toList();
+        if (owners.isEmpty()) return List.of();
         ToDoubleFunction<Member> withheld = member -> heard.apply(member.peer()).withheldNanos();
         ToDoubleFunction<Member> used = member -> heard.apply(member.peer()).usedNanos() / member.weight();
-        double usual = median(working, withheld);
+        double usual = median(owners, withheld);
         double most = Math.max(usual + MORE_OF_THE_TIME * tuning.roundNanos(), TIMES_AS_LONG * usual);
-        double fairUse = EQUAL_USE * median(working, used);
+        double fairUse = EQUAL_USE * median(owners, used);
         List<Peer> starved = working.stream()
                 .filter(member -> withheld.applyAsDouble(member) > most && used.applyAsDouble(member) <= fairUse)
                 .map(Member::peer)

@@ -5,6 +5,7 @@ import io.tidetable.core.controller.context.Manifest;
 import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.controller.time.EpochTime;
 import io.tidetable.core.controller.time.SourceWatermarks;
+import io.tidetable.core.message.Backpressure;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -28,6 +30,8 @@ import java.util.function.Predicate;
  * {@link ShuffleBudgets}, and event time through the {@link Alignment}.
  */
 public final class InputAdmission {
+    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ClusterState state;
     private final EpochSizer sizer;
     private final ShuffleBudgets shuffleBudgets;
@@ -38,6 +42,12 @@ public final class InputAdmission {
     private List<EpochRun.StreamHash> finished = List.of();
     private List<String> full = List.of();
     private List<String> checkpointsBehind = List.of();
+    private Backpressure backpressure = Backpressure.NONE;
+
+    /** The last that stopped events, until they have flowed for a while. Under overload they stop and go with each checkpoint. */
+    private Backpressure recentBackpressure = Backpressure.NONE;
+
+    private long stoppedNanos;
     private boolean admitsInput;
 
     /**
@@ -64,7 +74,10 @@ public final class InputAdmission {
         return state.streams().isEmpty();
     }
 
-    public ToExecutor.Tick tick(long number, long nowNanos) {
+    public ToExecutor.Tick tick(long number, Backpressure latest, long nowNanos) {
+        backpressure = latest;
+        if (latest.stopsEvents()) stoppedNanos = nowNanos;
+        if (latest.stopsEvents() || nowNanos - stoppedNanos > RECENT_NANOS) recentBackpressure = latest;
         alignment.follow(FeedGate.of(state), state.job().catalog());
         return new ToExecutor.Tick(
                 number,
@@ -76,7 +89,8 @@ public final class InputAdmission {
                 alignment.only(),
                 clocks.all(),
                 full,
-                checkpointsBehind);
+                checkpointsBehind,
+                backpressure);
     }
 
     /** Call with the answers to each tick. Returns whether a lack of room keeps the saved work, and so any epoch, from running. */
@@ -89,7 +103,7 @@ public final class InputAdmission {
 
     /** Call with the answers to each tick that does not {@linkplain #waitsForRoom wait for room}. */
     public Admitted admit(Reports reports, long nowNanos) {
-        boolean hasRoom = alignment.takesInput(reports.byMember().values());
+        boolean hasRoom = alignment.takesInput(reports.byMember().values()) && !backpressure.stopsEvents();
         boolean needsEpoch = shuffleBudgets.heldWorkBack()
                 || state.arrears().any()
                 || !state.recent(1).getFirst().unfinishedTables().isEmpty()
@@ -103,7 +117,7 @@ public final class InputAdmission {
         ShuffleBudgets.Plan plan = shuffleBudgets.open(
                 reports,
                 hasRoom ? takes : takes.and(pastTheLimit(reports)),
-                gate.holdsOwnWork(alignment.hasRoomForSlowest()),
+                backpressure.stopsUpdates() || gate.holdsOwnWork(alignment.hasRoomForSlowest()),
                 nowNanos);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;
         manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
@@ -197,6 +211,11 @@ public final class InputAdmission {
     /** The streams that had a backlog, and gave the last epoch nothing. */
     public List<StreamId> missing() {
         return behind.missingFrom(manifest);
+    }
+
+    /** Why events have lately waited for checkpoints or for disk space. */
+    public Optional<String> backpressure() {
+        return Optional.of(recentBackpressure).filter(Backpressure::stopsEvents).map(Backpressure::reason);
     }
 
     public Optional<String> lateEvents() {

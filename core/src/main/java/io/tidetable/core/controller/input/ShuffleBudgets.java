@@ -113,11 +113,11 @@ final class ShuffleBudgets {
 
     /**
      * @param takes the offered ranges that the cluster has room for
-     * @param awaitsFeeds whether what has fallen due must wait for a feed
+     * @param holdsDueWork whether what has fallen due must wait for a feed, or for checkpoints
      */
-    Plan open(Reports reports, Predicate<ToController.Range> takes, boolean awaitsFeeds, long nowNanos) {
+    Plan open(Reports reports, Predicate<ToController.Range> takes, boolean holdsDueWork, long nowNanos) {
         Plan plan = choose(reports, takes, nowNanos);
-        leftDueWork = postponed != null || awaitsFeeds;
+        leftDueWork = postponed != null || holdsDueWork;
         return leftDueWork ? new Plan(plan.shuffleBudget.withoutDueWork(), plan.admissible) : plan;
     }
 

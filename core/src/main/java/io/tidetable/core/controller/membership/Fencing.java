@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * fit    -> fenced         it is suspect, or cannot load the job
- * fit    -> re-replicated  its disk is full
+ * fit    -> re-replicated  its disk is full, or is nearly full while the others have room
  * absent -> re-replicated  it returns from its third crash in a row
  * fit    -> removed        it has stopped, and cannot be fenced
  * fenced -> re-replicated  it has been out for long; its history is copied to the temporary replicas
@@ -62,6 +63,13 @@ public final class Fencing {
     /** A node's past is forgotten after this many. No sentence is doubled for an older one. */
     private static final int MEMORY_STALLS = 32 * REPLACE_STALLS;
 
+    /** Work that hangs on one node has reached another within so many stall limits of the fence, loads included. */
+    private static final int RETRY_STALLS = 20;
+
+    /** If more nodes than these hang together, the cause is the job. */
+    private static final int MAX_STUCK = 2;
+
+    private static final String DISK_SHORT = "its disk is nearly full";
     private static final String KEEPS_CRASHING = "it keeps crashing";
     private static final String DISK_FAILED = "its disk is full or failing";
 
@@ -79,6 +87,8 @@ public final class Fencing {
 
     /** Since when each has lacked the job while enough other nodes had it. */
     private final Map<Peer, Long> lackingSinceNanos = new HashMap<>();
+
+    private final Map<Peer, Long> outgrownSinceNanos = new HashMap<>();
 
     /** When each node was last seen to be on its way back from a restart. */
     private final Map<String, Long> returningNanos = new HashMap<>();
@@ -115,6 +125,9 @@ public final class Fencing {
         Set<Peer> out = new HashSet<>(leaving);
         if (state.layout().settled()) settledNanos = context.now();
         lackingSinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
+        outgrownSinceNanos
+                .keySet()
+                .removeIf(peer -> !state.isMember(peer) || !tracker.disks().isShort(peer));
         for (Peer absentee : state.nodes().awaited()) returningNanos.put(absentee.name(), context.now());
         returningNanos.values().removeIf(nanos -> context.now() - nanos > REPLACE_STALLS * stallNanos);
         for (Member member : state.members()) {
@@ -159,6 +172,10 @@ public final class Fencing {
 
     private Optional<Decision> judgeFit(Peer peer, Set<Peer> out) {
         if (diskFull(peer)) return Optional.of(diskFailed(peer.name()));
+        if (hasOutgrownItsDisk(peer, out)) {
+            begin(peer.name(), PROBATION_STALLS, DISK_SHORT);
+            return Optional.of(new Decision.Fence(peer.name(), true));
+        }
         if (lacksJobThatOthersHave(peer, out)) {
             begin(peer.name(), PROBATION_STALLS, "it cannot load the job");
             return Optional.of(new Decision.FenceKeepingHistory(peer.name(), false));
@@ -166,6 +183,7 @@ public final class Fencing {
         FailureDetector.Score score = detector.score(peer);
         if (!score.suspect()) return fenceIfLoneSilence(peer, out);
         HealthSignal signal = score.signal();
+        if (signal == HealthSignal.STUCK) return fenceUnlessJobHangs(peer, score, out);
         boolean ofProcessor = signal.isOfProcessor();
         if (ofProcessor && !context.tuning().balance()) return Optional.empty();
         if (!canDoWithout(peer, out) || (signal == HealthSignal.SILENCE && holdsLastTail(peer, out)))
@@ -177,6 +195,20 @@ public final class Fencing {
         if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3, score.reason());
         else begin(peer.name(), waitsLong ? REPLACE_STALLS : PROBATION_STALLS, score.reason());
         return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
+    }
+
+    /**
+     * Only trying the work on another node tells a sick machine from code that hangs anywhere. If that node hangs too, the cause is
+     * the job, and no third is tried.
+     */
+    private Optional<Decision> fenceUnlessJobHangs(Peer peer, FailureDetector.Score score, Set<Peer> out) {
+        HeartbeatTracker.Heard heard = Objects.requireNonNull(tracker.latest(peer));
+        long hungNanos = heard.nanos() - heard.heartbeat().vitals().strain().stuckNanos();
+        if (tracker.stuckNodes() > MAX_STUCK
+                || probation.fencedAnother(peer.name(), score.reason(), hungNanos, RETRY_STALLS * stallNanos)
+                || !canDoWithout(peer, out)) return Optional.empty();
+        begin(peer.name(), REPLACE_STALLS, score.reason());
+        return Optional.of(new Decision.FenceKeepingHistory(peer.name(), false));
     }
 
     private Optional<Decision> fenceIfLoneSilence(Peer peer, Set<Peer> out) {
@@ -197,7 +229,11 @@ public final class Fencing {
         if (probation.leftNanos(node, now) < wellNanos - context.tuning().roundNanos()
                 && !(afterSilence && detector.mayJustHavePaused(peer))) probation.extend(node, now + wellNanos);
         boolean well = afterSilence ? detector.hasWoken(peer) : score.value() == 0;
-        if (well && !diskFull(peer) && !lacksJob(peer) && probation.leftNanos(node, now) == 0) {
+        if (well
+                && !diskFull(peer)
+                && !wouldHoldInputBack(peer)
+                && !lacksJob(peer)
+                && probation.leftNanos(node, now) == 0) {
             LOG.info("{} may take partitions again", node);
             return Optional.of(new Decision.Fence(node, false));
         }
@@ -256,6 +292,17 @@ public final class Fencing {
         return heard != null && heard.heartbeat().vitals().diskFull();
     }
 
+    /** Nodes measure their disks once in a check period, so disks that fill or are freed together are seen to do so one by one. */
+    private boolean hasOutgrownItsDisk(Peer peer, Set<Peer> out) {
+        return hasLasted(outgrownSinceNanos, peer, tracker.disks().isOutgrown(peer) && canDoWithout(peer, out));
+    }
+
+    private boolean wouldHoldInputBack(Peer fenced) {
+        return tracker.disks().isShort(fenced)
+                && state.nodes().spares(fenced.name())
+                && (!state.needsCopyOn(fenced.name()) || tracker.disks().isOutgrown(fenced));
+    }
+
     private boolean lacksJob(Peer member) {
         HeartbeatTracker.Heard heard = tracker.latest(member);
         return heard != null && heard.heartbeat().vitals().lacksJob();
@@ -263,9 +310,12 @@ public final class Fencing {
 
     /** Nodes try to load a job at different times. So neither the first to fail nor the last to succeed is fenced at once. */
     private boolean lacksJobThatOthersHave(Peer peer, Set<Peer> out) {
-        if (lacksJob(peer) && canDoWithout(peer, out))
-            return context.now() - lackingSinceNanos.computeIfAbsent(peer, _ -> context.now()) >= stallNanos;
-        lackingSinceNanos.remove(peer);
+        return hasLasted(lackingSinceNanos, peer, lacksJob(peer) && canDoWithout(peer, out));
+    }
+
+    private boolean hasLasted(Map<Peer, Long> sinceNanos, Peer peer, boolean holds) {
+        if (holds) return context.now() - sinceNanos.computeIfAbsent(peer, _ -> context.now()) >= stallNanos;
+        sinceNanos.remove(peer);
         return false;
     }
 
@@ -316,6 +366,8 @@ public final class Fencing {
         FailureDetector.Score score = detector.score(member.peer());
         String node = member.name();
         if (diskFull(member.peer())) return Optional.of(node + ": " + DISK_FAILED);
+        if (tracker.disks().isShort(member.peer()) && state.nodes().spares(node))
+            return Optional.of(node + ": " + DISK_SHORT);
         if (silent(member.peer()) && !state.nodes().spares(node))
             return Optional.of("waiting for " + node + ", which is silent");
         return score.suspect() && score.signal() != HealthSignal.TASKS

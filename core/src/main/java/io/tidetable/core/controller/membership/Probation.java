@@ -64,6 +64,15 @@ public final class Probation {
         return sentence == null ? 0 : now - sentence.fromNanos;
     }
 
+    /** Whether another node was fenced for that reason at that moment, or at most so long before. */
+    boolean fencedAnother(String node, String reason, long moment, long beforeNanos) {
+        return sentences.entrySet().stream()
+                .filter(entry ->
+                        !entry.getKey().equals(node) && entry.getValue().reason.equals(reason))
+                .map(entry -> moment - entry.getValue().fromNanos)
+                .anyMatch(nanos -> nanos >= 0 && nanos < beforeNanos);
+    }
+
     Optional<String> reason(String node) {
         return Optional.ofNullable(sentences.get(node)).map(Sentence::reason);
     }

@@ -4,13 +4,13 @@ import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Member;
-import io.tidetable.core.spi.cluster.ControlLog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,16 +24,18 @@ public final class Resignation {
     private final LeaderContext context;
     private final ClusterState state;
     private final HeartbeatTracker tracker;
+    private final Hearing hearing;
     private final long stallNanos;
 
-    /** By name, since when other members have heard a node ask to join, while a recovery waits and this one hears no heartbeat. */
+    /** By name, since when other members have heard a node ask to join, while this one hears no heartbeat. */
     private final Map<String, Long> unheardNanos = new HashMap<>();
 
     private boolean resigned;
     private long restUntilNanos;
     private long fitNanos;
 
-    public Resignation(LeaderContext context, HeartbeatTracker tracker) {
+    public Resignation(LeaderContext context, HeartbeatTracker tracker, Hearing hearing) {
+        this.hearing = hearing;
         this.context = context;
         this.tracker = tracker;
         state = context.state();
@@ -48,20 +50,27 @@ public final class Resignation {
         boolean hangs = diskHangs();
         if (resigned || context.sinceNanos() < (hangs ? context.tuning().roundNanos() : stallNanos)) return;
         if (proposing && !hangs) return;
-        Optional<String> trouble = hangs ? Optional.of("this node's disk has stalled") : outOfReach();
+        Optional<String> unheard = hangs ? Optional.empty() : outOfReach();
+        Optional<String> trouble = hangs
+                ? Optional.of("this node's disk has stalled")
+                : unheard.map(node -> node + " reaches other nodes, but not this one");
         if (trouble.isEmpty() && !unfit(betweenEpochs)) return;
-        ControlLog controlLog = context.ports().controlLog();
-        // One that is unfit would pass the lead on again, and each new controller aborts the epoch under way.
-        List<String> followers = state.nodes().fitMembers().stream()
-                .filter(member -> !member.peer().equals(context.self()))
+        List<String> followers = successors()
+                .filter(member -> unheard.isEmpty() || !state.layout().settled() || hears(member, unheard.get()))
                 .map(Member::name)
-                .filter(controlLog.voters()::contains)
                 .toList();
         resigned = !followers.isEmpty();
         if (!resigned) return;
         trouble.ifPresent(why -> LOG.warn("handing over the lead: {}", why));
         if (betweenEpochs) restUntilNanos = context.now() + state.intervalNanos();
-        controlLog.resignFor(followers);
+        context.ports().controlLog().resignFor(followers);
+    }
+
+    /** One that is unfit would pass the lead on again, and each new controller aborts the epoch under way. */
+    private Stream<Member> successors() {
+        List<String> voters = context.ports().controlLog().voters();
+        return state.nodes().fitMembers().stream()
+                .filter(member -> !member.peer().equals(context.self()) && voters.contains(member.name()));
     }
 
     /** Whether the lead is being handed over between two epochs. The successor would abort an epoch that opened now. */
@@ -96,17 +105,21 @@ public final class Resignation {
         return hanging == 1;
     }
 
-    /** A node that reaches the others but not this one cannot join, and a restart of all may need its update logs (R12). */
+    /**
+     * A node that reaches the others but not this one, and so cannot join. A recovery may need its update logs (R12), so any other
+     * voter is then worth a try. Otherwise one must be known to hear the node, or the lead would go round for ever.
+     */
     private Optional<String> outOfReach() {
         Set<String> joining = new HashSet<>();
-        if (!state.layout().settled())
-            tracker.heartbeats().values().forEach(heartbeat -> joining.addAll(heartbeat.joining()));
+        tracker.heartbeats().values().forEach(heartbeat -> joining.addAll(heartbeat.joining()));
         joining.removeIf(this::heard);
+        if (state.layout().settled())
+            joining.removeIf(node -> hearing.hasAsked(node) || successors().noneMatch(member -> hears(member, node)));
         unheardNanos.keySet().retainAll(joining);
         for (String node : joining) {
             if (context.now() - unheardNanos.computeIfAbsent(node, _ -> context.now())
                     < OUT_OF_REACH_STALLS * stallNanos) continue;
-            return Optional.of(node + " reaches other nodes, but not this one");
+            return Optional.of(node);
         }
         return Optional.empty();
     }
@@ -115,5 +128,10 @@ public final class Resignation {
         Member member = state.member(node);
         HeartbeatTracker.Heard heard = member == null ? null : tracker.latest(member.peer());
         return heard != null && context.now() - heard.nanos() < stallNanos;
+    }
+
+    private boolean hears(Member member, String joining) {
+        HeartbeatTracker.Heard heard = tracker.latest(member.peer());
+        return heard != null && heard.heartbeat().joining().contains(joining);
     }
 }

@@ -67,6 +67,12 @@ public interface ControlLog {
      */
     OptionalLong unconfirmedNanos();
 
+    /**
+     * The controller works, so this node may lead for that much longer. Without such word its voter hands over by itself, as the
+     * {@link LeadDeadline} says. Never blocks.
+     */
+    default void keepLead(Duration time) {}
+
     /** Hands leadership to another voter, if there is one. */
     default void resign() {
         resignFor(List.of());

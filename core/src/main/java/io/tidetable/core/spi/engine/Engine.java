@@ -72,6 +72,9 @@ public interface Engine {
     /** Where user code has been stuck on one record for a second or more (stage and key), or was seen not to be deterministic. */
     List<String> problems();
 
+    /** The longest time for which a worker has been at one record, as far as calls of this method have seen. One thread only. */
+    long stuckNanos();
+
     /** What each stage has done since the last call. Any thread. */
     List<StageWork> takeStageWork();
 }

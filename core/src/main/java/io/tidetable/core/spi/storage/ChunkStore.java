@@ -33,6 +33,9 @@ public interface ChunkStore {
 
     long diskBytes();
 
+    /** As of the last {@link #trySync} or {@link #tryRoom}, since asking a disk that hangs could block. */
+    DiskSpace space();
+
     /** Overwrites and syncs one block of a scratch file. A failure ends nothing. It calls back on any thread. */
     void trySync(Consumer<Boolean> worked);
 

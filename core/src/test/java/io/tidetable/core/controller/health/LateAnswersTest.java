@@ -59,6 +59,16 @@ class LateAnswersTest {
         var late = new ToController.Stall(node, TimeUnit.MILLISECONDS.toNanos(millis));
         var waited = new ToController.Waited(List.of(late), 0, writtenBytes);
         return new ToController.Vitals(
-                0, 0, ToController.Cores.NONE, waited, 0, false, false, List.of(), RowBudget.NONE, 0);
+                0,
+                0,
+                ToController.Cores.NONE,
+                waited,
+                0,
+                false,
+                false,
+                List.of(),
+                RowBudget.NONE,
+                0,
+                ToController.Strain.NONE);
     }
 }

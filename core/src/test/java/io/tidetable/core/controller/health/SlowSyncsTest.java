@@ -63,6 +63,7 @@ class SlowSyncsTest {
                 false,
                 List.of(),
                 RowBudget.NONE,
-                0);
+                0,
+                ToController.Strain.NONE);
     }
 }
