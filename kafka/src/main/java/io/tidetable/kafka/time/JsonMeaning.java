@@ -44,12 +44,9 @@ public sealed interface JsonMeaning {
 
         @Override
         public Optional<String> rewrite(JsonParser in) {
-            if (in.currentToken() != JsonToken.VALUE_STRING || field.type() == FieldType.BYTES) return Optional.empty();
-            BigDecimal value = decode(in.getString());
-            return Optional.of(
-                    field.type() == FieldType.STRING
-                            ? '"' + value.toPlainString() + '"'
-                            : value.stripTrailingZeros().toPlainString());
+            boolean takesText = field.type() == FieldType.STRING || field.type() == FieldType.BYTES;
+            if (in.currentToken() != JsonToken.VALUE_STRING || takesText) return Optional.empty();
+            return Optional.of(decode(in.getString()).stripTrailingZeros().toPlainString());
         }
 
         private BigDecimal decode(String text) {
