@@ -32,6 +32,7 @@ public interface Snapshot extends AutoCloseable {
     /**
      * Hands over a table's rows, page by page in no particular order, on that many threads at once. Partitions may move
      * meanwhile. If a node is lost, it fails with {@link RefusedException}; {@link Tidetable#withSnapshot} starts again then.
+     * It also fails so, before the first page, if the table is not {@linkplain #requireWhole whole}.
      */
     default void scan(String table, int threads, Consumer<RowPage> pages) {
         scan(table, partition -> true, threads, pages);
@@ -45,6 +46,19 @@ public interface Snapshot extends AutoCloseable {
 
     /** The keys of a table's rows in one partition, in the order of {@code Partitioning.rank}. They are fetched as they are needed. */
     Iterator<byte[]> keys(String table, int partition);
+
+    /**
+     * A table is not whole while work that is due for it has yet to run, such as a walk over existing rows, or the records that a
+     * watermark has passed. Nor is a copy that has fallen behind. Point reads of such a table are marked stale.
+     *
+     * @throws RefusedException if that table is not whole at this epoch. {@link Tidetable#withSnapshot} then waits until it is.
+     */
+    default void requireWhole(String table) {}
+
+    /** The same snapshot, whose scans also give the tables that are not whole. Closing either closes both. */
+    default Snapshot asItStands() {
+        return this;
+    }
 
     /** For each index or other flow that is still taking in a table's existing rows: the table that counts its progress, and the percentage. */
     default Map<String, Integer> unfinishedFills() {

@@ -204,7 +204,10 @@ public interface Tidetable extends Operator {
     /** Pins an epoch that holds everything acknowledged so far, for scans. Blocks. */
     Snapshot snapshot();
 
-    /** Runs the reader on a snapshot, and again on a newer one whenever the loss of a node cuts it off, five times at most. */
+    /**
+     * Runs the reader on a snapshot, and again on a newer one whenever the loss of a node cuts it off, five times at most. If it scans
+     * a table that is not {@linkplain Snapshot#requireWhole whole}, it is run again until the table is, for up to a minute.
+     */
     <T, E extends Exception> T withSnapshot(Snapshot.Reader<T, E> reader) throws E;
 
     /** {@link Producer#close Closes} the producers that are still open, so it waits for their events and throws if any may be lost. */

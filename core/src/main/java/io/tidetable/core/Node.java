@@ -33,6 +33,7 @@ import io.tidetable.wire.jobs.JointErasure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,11 @@ public final class Node {
         membership = new Membership(context, lease, disk, this::stateChanged);
         pulses = new Pulses(context);
         forwarder = new Forwarder(context, lease, membership);
-        leadership = new Leadership(config, ports, lease);
+        leadership = new Leadership(
+                config,
+                ports,
+                lease,
+                () -> Optional.ofNullable(roles).map(Roles::programs).orElse(Map.of()));
         deputy = new Deputy(ports);
     }
 

@@ -22,10 +22,12 @@ import io.tidetable.core.read.Reads;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.serve.RequestRouter;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -103,6 +105,10 @@ final class Roles {
         unreconciled.addAll(roles);
         if (calm && ranNewest) followCommit();
         else reconcileRest();
+    }
+
+    Map<Integer, Program> programs() {
+        return rows.programs.all();
     }
 
     /** After an ordinary commit, every replica that serves is at its head. Reads and updates need no more, so they are served between the roles. */

@@ -6,11 +6,14 @@ import io.tidetable.api.Flow;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.StringField;
 import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.time.Timeline;
+import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.Packed;
@@ -25,7 +28,9 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -49,6 +54,33 @@ class FeedGateTest extends Script {
     private static final int TIMER_SECONDS = 30;
 
     private int updates;
+
+    /** By source, how far its feed is behind. */
+    private final Map<String, Long> lagNanos = new HashMap<>();
+
+    /** Says what the feeds of the copies would. */
+    private final class CopyFeeds implements Sources {
+        private Catalog catalog = new Catalog(1, List.of(), List.of());
+
+        @Override
+        public void follow(Plan plan, Positions positions) {
+            catalog = plan.catalog();
+        }
+
+        @Override
+        public Lag lag() {
+            return new Lag(
+                    false,
+                    0,
+                    catalog.feeds().followed().stream()
+                            .filter(Feed::fillsCopy)
+                            .map(feed -> new Sent(
+                                    catalog.sourceIndex(feed.source()),
+                                    Feed.STREAM,
+                                    List.of(new Step(Long.MAX_VALUE, lagNanos.getOrDefault(feed.source(), 0L)))))
+                            .toList());
+        }
+    }
 
     FeedGateTest() {
         super(Mode.FAULTS, Extra.NONE, FeedGateTest::follower, setup(5, 5, 2, false));
@@ -128,6 +160,7 @@ class FeedGateTest extends Script {
 
     @BeforeEach
     void begin() {
+        world.servers.forEach(server -> server.sources = new CopyFeeds());
         serve();
     }
 
@@ -330,6 +363,62 @@ class FeedGateTest extends Script {
         assertThat(has("missed", "eve"))
                 .as("the play and the timer found the new row")
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventsTimersAndUpdatesWaitForACopyThatHasFallenBehind(boolean afterOutage) {
+        load();
+        feed(PLAYS, true, "ann", 2);
+        lagNanos.put(MEMBERS, 60 * Timeline.SECOND);
+        if (afterOutage) {
+            world.servers.forEach(Server::cutPower);
+            world.servers.forEach(Server::start);
+            world.timeline.runFor(10 * Timeline.SECOND);
+        }
+        world.timeline.runFor(2 * Timeline.SECOND);
+
+        List<Reply> play = produce(follower(), batch(PLAYS, true, "eve", 2));
+        assertThat(update("checks", "eve")).isInstanceOf(Reply.Saved.class);
+        assertThat(update("notes", "eve")).isInstanceOf(Reply.Refused.class);
+        world.timeline.runFor(5 * Timeline.SECOND);
+        assertThat(play).isEmpty();
+        assertThat(unfinishedTables()).contains("members", "missed").doesNotContain("scores");
+
+        feed(MEMBERS, true, "eve", 1);
+        lagNanos.clear();
+        within(10, () -> !play.isEmpty());
+        world.timeline.runFor(2 * Timeline.SECOND);
+        assertThat(play.getFirst()).isInstanceOf(Reply.Committed.class);
+        assertThat(update("notes", "eve")).isInstanceOf(Reply.Saved.class);
+        assertThat(has("missed", "eve")).isFalse();
+        assertThat(unfinishedTables()).isEmpty();
+    }
+
+    @Test
+    void aLaggingCopyThatNoStageLooksUpHoldsNothingUpButIsNotWhole() {
+        load();
+        lagNanos.put(BANS, 60 * Timeline.SECOND);
+        world.timeline.runFor(5 * Timeline.SECOND);
+
+        feed(PLAYS, true, "ann", 2);
+        assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
+        assertThat(unfinishedTables()).containsExactlyInAnyOrder("bans", "missed");
+    }
+
+    @Test
+    void noUpdateThatLooksACopyUpIsSavedWhileEpochsStandStill() {
+        hangWithASavedUpdate();
+        world.timeline.runFor(3 * Timeline.SECOND);
+
+        assertThat(update("notes", "eve")).isInstanceOf(Reply.Refused.class);
+        assertThat(update("scores", "eve")).isInstanceOf(Reply.Saved.class);
+    }
+
+    private List<String> unfinishedTables() {
+        return state.recent(1).getFirst().unfinishedTables().stream()
+                .map(table -> state.job().catalog().tables().get(table).name())
+                .toList();
     }
 
     @Test

@@ -42,10 +42,17 @@ public sealed interface Reply {
     @Tag(0x6a71)
     record Gather(long id, boolean wanted) implements Reply {}
 
-    /** @param catalogVersion that of the job which ran the epoch, or of a later one */
+    /**
+     * @param catalogVersion that of the job which ran the epoch, or of a later one
+     * @param unfinishedTables the numbers of the tables that are not whole at the epoch
+     */
     @Tag(0x6a9e)
     @Since(Format.V8)
-    record EpochTime(long id, long timeMillis, int catalogVersion) implements Reply {}
+    record EpochTime(
+            long id,
+            long timeMillis,
+            int catalogVersion,
+            @Since(Format.V9) List<Integer> unfinishedTables) implements Reply {}
 
     /** @param revealedInNanos for a {@link Request.AwaitEpoch}: for how much longer some node may give pooled reads the epoch before */
     @Tag(0x1ff6)

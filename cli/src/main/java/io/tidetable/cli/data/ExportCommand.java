@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,6 +63,11 @@ public final class ExportCommand extends OneTableCommand {
             description = "In Parquet, write the key or these strings as binary, since they are not always UTF-8.")
     private List<String> asBytes = new ArrayList<>();
 
+    @Option(
+            names = "--as-it-stands",
+            description = "Do not wait for a table that is still catching up, such as a new derived table or a copy.")
+    private boolean asItStands;
+
     @Override
     public void run(Tidetable client) throws IOException {
         String name = client.table(table).name();
@@ -76,25 +82,46 @@ public final class ExportCommand extends OneTableCommand {
         if (file == null) {
             if (parquet) throw new IllegalArgumentException("--format parquet needs --output FILE");
             // System.out would swallow a failed write, and a full disk would pass for a whole export.
-            try (Snapshot snapshot = client.snapshot()) {
-                TableExport.toStream(snapshot, name, new FileOutputStream(FileDescriptor.out));
-            }
+            export(
+                    client,
+                    name,
+                    snapshot -> TableExport.toStream(snapshot, name, new FileOutputStream(FileDescriptor.out)));
             return;
         }
         if (parquet ? !suitsParquet(file, ending) : ending.isPresent())
             throw new IOException("export writes only JSON Lines and Parquet, and this name promises another format."
                     + " End it in .jsonl, in .jsonl.gz to have it gzipped, or in .parquet.");
-        Written written = client.withSnapshot(snapshot -> new Written(
-                parquet
-                        ? TableExport.toParquet(snapshot, name, columnsAt(snapshot, name), file)
-                        : TableExport.toFile(snapshot, name, file),
-                snapshot.epoch()));
+        Written written = export(
+                client,
+                name,
+                snapshot -> new Written(
+                        parquet
+                                ? TableExport.toParquet(snapshot, name, columnsAt(snapshot, name), file)
+                                : TableExport.toFile(snapshot, name, file),
+                        snapshot.epoch()));
         report(
                 "exported " + written.rows + " rows at epoch " + written.epoch,
                 JsonObjects.object()
                         .put("table", name)
                         .put("rows", written.rows)
                         .put("epoch", written.epoch));
+    }
+
+    /** Runs the writer on a snapshot in which the table is whole. */
+    private <T> T export(Tidetable client, String name, Snapshot.Reader<T, IOException> writer) throws IOException {
+        var waits = new AtomicBoolean();
+        try {
+            return client.withSnapshot(pinned -> {
+                Snapshot snapshot = asItStands ? pinned.asItStands() : pinned;
+                waits.set(true);
+                snapshot.requireWhole(name);
+                waits.set(false);
+                return writer.read(snapshot);
+            });
+        } catch (RefusedException e) {
+            if (!waits.get()) throw e;
+            throw new IOException(e.getMessage() + ". Run this again later, or add --as-it-stands", e);
+        }
     }
 
     private static boolean suitsParquet(Path file, Optional<String> foreignEnding) {

@@ -312,7 +312,7 @@ public final class Client implements Tidetable {
 
     @Override
     public <T, E extends Exception> T withSnapshot(Snapshot.Reader<T, E> reader) throws E {
-        return PinnedSnapshot.read(this, reader);
+        return PinnedSnapshot.read(this, dispatcher, reader);
     }
 
     @Override

@@ -13,8 +13,11 @@ import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.wire.codec.Format;
 import java.time.Duration;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a controller for as long as this node leads the control log. Each new lead starts afresh. */
@@ -22,12 +25,15 @@ public final class Leadership implements ControlLog.Listener {
     private final NodeConfig config;
     private final Ports ports;
     private final Lease lease;
+    private final Supplier<Map<Integer, Program>> programs;
     private final SenderDirectory senders = new SenderDirectory();
     private final Probation probation = new Probation();
     private ToMember.Hiccups hiccups = ToMember.Hiccups.NONE;
     private @Nullable Controller controller;
 
-    public Leadership(NodeConfig config, Ports ports, Lease lease) {
+    /** @param programs the job versions that this node has loaded, by number */
+    public Leadership(NodeConfig config, Ports ports, Lease lease, Supplier<Map<Integer, Program>> programs) {
+        this.programs = programs;
         this.config = config;
         this.ports = ports;
         this.lease = lease;
@@ -40,7 +46,8 @@ public final class Leadership implements ControlLog.Listener {
 
     private void takeLead(ClusterState state) {
         following();
-        controller = new Controller(new LeaderContext(config, ports, state), senders, probation, hiccups, lease);
+        controller =
+                new Controller(new LeaderContext(config, ports, state, programs), senders, probation, hiccups, lease);
         controller.start();
     }
 

@@ -7,17 +7,19 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * The tables that take no updates while a copy is partly loaded, because their changes lead to look-ups in a copy. A saved update
+ * The tables that take no updates while a copy is partly loaded or has fallen behind, because their changes lead to look-ups in a copy. A saved update
  * cannot wait for the {@link FeedGate} as events and timers do, since the next batch must see it.
  */
 public final class GatedTables {
 
     private final Programs programs;
+    private final GateWatch watch;
     private volatile IntPredicate gated = _ -> false;
     private volatile List<Integer> closing = List.of();
     private long version;
 
-    GatedTables(Programs programs) {
+    GatedTables(Programs programs, GateWatch watch) {
+        this.watch = watch;
         this.programs = programs;
     }
 
@@ -37,12 +39,18 @@ public final class GatedTables {
     }
 
     /** Only the job's code shows where its changes lead, so all watched tables count until this node has loaded that code. */
-    void follow(FeedGate gate, boolean hasRoomForFeeds, ClusterState state) {
+    void follow(boolean hasRoomForFeeds, ClusterState state) {
         version = state.version();
-        if (!gate.lacksCopy() || !gate.holdsOwnWork(hasRoomForFeeds)) gated = _ -> false;
-        else
-            gated = programs.ready()
-                    ? programs.current().tablesThatLookUpCopies()::contains
-                    : state.job().catalog()::isWatched;
+        FeedGate gate = watch.forUpdates();
+        if (gate.lacksCopy() && gate.holdsOwnWork(hasRoomForFeeds)) gated = lookingUp(state);
+        else if (hasRoomForFeeds && watch.hearsOfLags())
+            gated = lookingUp(state).and(_ -> watch.missesTicks());
+        else gated = _ -> false;
+    }
+
+    private IntPredicate lookingUp(ClusterState state) {
+        return programs.ready()
+                ? programs.current().tablesThatLookUpCopies()::contains
+                : state.job().catalog()::isWatched;
     }
 }

@@ -66,7 +66,7 @@ public final class IngestService {
     private long routingVersion = -1;
     private long version = -1;
     private boolean paused;
-    private FeedGate gate = FeedGate.OPEN;
+    private final GateWatch gate;
     private long heldBytes;
     private int heldBatches;
 
@@ -79,7 +79,8 @@ public final class IngestService {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
-        gatedTables = new GatedTables(programs);
+        gate = new GateWatch(context);
+        gatedTables = new GatedTables(programs, gate);
         lag = new InputLag(context, lease, streams, this::shareBytes);
         reporter = new Reporter(context, lease, programs, streams.values(), lag, hasUpdates, memory);
         bulkGate = new BulkGate(context);
@@ -328,7 +329,7 @@ public final class IngestService {
             version = state.version();
             fullOutputs = new Sinks(state).full();
             paused = state.job().spec().paused();
-            gate = FeedGate.of(state);
+            gate.follow();
             boolean rewind = routingVersion != state.routingVersion();
             routingVersion = state.routingVersion();
             if (rewind) reporter.rewind();
@@ -344,7 +345,7 @@ public final class IngestService {
                         .forEach(stream -> stream.abandon("the producer hung up"));
             lag.follow();
         }
-        gatedTables.follow(gate, full.isEmpty(), state);
+        gatedTables.follow(full.isEmpty(), state);
         answer();
         reporter.reconcile();
     }
@@ -368,6 +369,8 @@ public final class IngestService {
         ahead = Set.copyOf(tick.ahead());
         only = Set.copyOf(tick.only());
         full = only.isEmpty() ? tick.full() : List.of();
+        gate.ticked(tick.laggingCopies());
+        gatedTables.follow(full.isEmpty(), state);
         // The others' batches would hold the backlog, the read tasks and the part of an epoch that the slowest need.
         streams.forEach((id, stream) -> {
             if (stream.idle() || stream.heldBytes() == 0 || !yieldsToSlowest(id)) return;
@@ -439,7 +442,8 @@ public final class IngestService {
         if (!backpressure.disks().isEmpty())
             return new Reply.Refused(id, Refusal.BUSY, "no events are taken, because " + backpressure.reason());
         if (gate.isClosed() && full.isEmpty())
-            return new Reply.Refused(id, Refusal.BUSY, "no events are taken until the job's feeds have loaded");
+            return new Reply.Refused(
+                    id, Refusal.BUSY, "no events are taken until the job's feeds have loaded and caught up");
         return new Reply.Refused(
                 id,
                 Refusal.BUSY,

@@ -31,6 +31,7 @@ public sealed interface ToExecutor extends Message {
      * @param clocks the event times that the epoch will judge its input by. A controller knows none before its first commit.
      * @param full the nodes that were at their memory limit at the last tick
      * @param checkpointsBehind the nodes whose checkpoints bulk input must wait for
+     * @param laggingCopies the sources of the copies that the job looks up, and that had fallen behind at the last tick
      */
     @Tag(0xc5bd)
     record Tick(
@@ -44,7 +45,8 @@ public sealed interface ToExecutor extends Message {
             List<WatermarkPosition> clocks,
             List<String> full,
             List<String> checkpointsBehind,
-            @Since(Format.V9) Backpressure backpressure)
+            @Since(Format.V9) Backpressure backpressure,
+            @Since(Format.V9) List<Integer> laggingCopies)
             implements Order {}
 
     /**

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 
 /**
  * Keeps a job from running on half of an upstream epoch, on a copy that is still being loaded, or on one that has yet to catch up
- * after a pause or a restore. While a feed has such a part, the gate is closed: reads are stale, timers and watermarks stand still, and other input waits.
+ * after a pause, a restore or any other delay. While a feed has such a part, the gate is closed: reads are stale, timers and watermarks stand still, and other input waits.
  *
  * <p>A copy whose changes the job does not take runs none of the job's code, so its feed always passes. The other feeds finish one
  * at a time, copies before outputs. No feed waits for one that waits itself.
@@ -33,7 +33,13 @@ public record FeedGate(
         List<StreamId> awaited, List<StreamId> silent, List<StreamId> starting, boolean lacksCopy, boolean whole) {
     public static final FeedGate OPEN = new FeedGate(List.of(), List.of(), List.of(), false, true);
 
+    /** As far as the committed positions show. */
     public static FeedGate of(ClusterState state) {
+        return of(state, List.of());
+    }
+
+    /** @param lagging the sources of the copies that the job looks up, and that have fallen behind */
+    public static FeedGate of(ClusterState state, List<Integer> lagging) {
         Catalog catalog = state.job().catalog();
         List<Feed> feeds = catalog.feeds().followed();
         if (feeds.isEmpty() || state.job().spec().restoring().isPresent()) return OPEN;
@@ -41,15 +47,32 @@ public record FeedGate(
                 .filter(feed -> FeedPosition.holdsGate(feed, positionOf(feed, catalog, state), catalog.feeds()))
                 .sorted(Comparator.comparing(feed -> !feed.fillsCopy()))
                 .toList();
-        if (partial.isEmpty()) return OPEN;
+        if (partial.isEmpty() && lagging.isEmpty()) return OPEN;
         Predicate<Feed> isSilent = feed -> feed.fillsCopy() && !catalog.isWatched(catalog.tableIndex(feed.copy()));
-        Predicate<Feed> isAwaited = partial.stream().anyMatch(isSilent) ? isSilent : partial.getFirst()::equals;
         return new FeedGate(
-                streamsOf(partial, isAwaited, catalog),
+                partial.isEmpty()
+                        ? copiesThroughFirstOf(lagging, catalog)
+                        : streamsOf(
+                                partial,
+                                partial.stream().anyMatch(isSilent) ? isSilent : partial.getFirst()::equals,
+                                catalog),
                 streamsOf(feeds, isSilent, catalog),
                 streamsOf(feeds, feed -> !feed.fillsCopy() && positionOf(feed, catalog, state).length == 0, catalog),
-                partial.getFirst().fillsCopy(),
+                partial.isEmpty() || partial.getFirst().fillsCopy(),
                 partial.stream().allMatch(feed -> FeedPosition.isWhole(feed, positionOf(feed, catalog, state))));
+    }
+
+    /** Each copy comes after those that its changes look up. The earlier ones go on too, or they would fall behind in their turn. */
+    private static List<StreamId> copiesThroughFirstOf(List<Integer> lagging, Catalog catalog) {
+        List<StreamId> copies = streamsOf(catalog.feeds().followed(), Feed::fillsCopy, catalog);
+        for (int count = 1; count <= copies.size(); count++)
+            if (lagging.contains(copies.get(count - 1).source())) return copies.subList(0, count);
+        return List.of();
+    }
+
+    /** Whether the job has only a part of that feed's snapshot, or of an upstream epoch. */
+    public static boolean isPartial(Feed feed, ClusterState state) {
+        return !FeedPosition.isWhole(feed, positionOf(feed, state.job().catalog(), state));
     }
 
     /** For the next epoch. */

@@ -32,7 +32,7 @@ public final class EpochWaits {
             View view = reads.view();
             caller.reply(view.find(request.epoch())
                     .<Reply>map(epoch -> new Reply.EpochTime(
-                            request.id(), epoch.timeMillis(), view.catalog().version()))
+                            request.id(), epoch.timeMillis(), view.catalog().version(), epoch.unfinishedTables()))
                     .orElseGet(() -> Reads.gone(request.id(), request.epoch())));
         });
     }

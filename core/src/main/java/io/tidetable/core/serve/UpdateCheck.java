@@ -40,7 +40,7 @@ record UpdateCheck(Reads reads, GatedTables gated, boolean deletesDropped) imple
                 update.refuse(
                         Refusal.BUSY,
                         "table '" + table
-                                + "' takes no updates until the job's copies have loaded, since its changes look one up");
+                                + "' takes no updates until the job's copies have loaded and caught up, since its changes look one up");
                 return false;
             }
             if (TableKind.of(table) instanceof TableKind.History

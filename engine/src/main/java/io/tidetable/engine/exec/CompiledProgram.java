@@ -13,7 +13,9 @@ import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.input.RecordedInput;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.output.ChangeSizes;
+import io.tidetable.engine.plan.Downstream;
 import io.tidetable.engine.plan.KeyFields;
+import io.tidetable.engine.plan.LookUpFold;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Watch;
@@ -210,6 +212,16 @@ public final class CompiledProgram implements Program {
                 .filter(Watch::looksUpCopy)
                 .map(Watch::table)
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public boolean looksUp(int table) {
+        return plan.stages().stream().anyMatch(stage -> stage.table() == table && stage.fold() instanceof LookUpFold);
+    }
+
+    @Override
+    public List<Integer> downstreamOf(int table) {
+        return new Downstream(plan).ofTable(table).tables();
     }
 
     @Override

@@ -153,6 +153,16 @@ public final class ReloadableProgram implements Program {
     }
 
     @Override
+    public boolean looksUp(int table) {
+        return with(program -> program.looksUp(table));
+    }
+
+    @Override
+    public List<Integer> downstreamOf(int table) {
+        return with(program -> program.downstreamOf(table));
+    }
+
+    @Override
     public List<KeyField> keyFields() {
         return live().keyFields();
     }

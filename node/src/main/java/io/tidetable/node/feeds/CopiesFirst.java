@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Holds back the feed of an output that has fallen behind, until the follower's copies of the same upstream's tables have caught up.
- * No decision marks the end of an outage or a hang, so the gate is open then, and the output's records could look up an old copy.
+ * The gate opens once the copies are about level with the present, but a record must also find the changes of its own epoch.
  */
 final class CopiesFirst {
     private static final Duration POLL = Duration.ofMillis(100);

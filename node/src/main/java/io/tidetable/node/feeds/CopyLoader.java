@@ -48,7 +48,8 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
         FeedPosition deleting = freesMemory ? start.with(Relief.DELETING) : start;
         FeedPosition loading = freesMemory ? start.with(Relief.WRITING) : start;
         stream.closeGate(deleting);
-        try (Snapshot theirs = upstream.snapshot()) {
+        // If the table is still catching up, so will the copy, which counts as lagging until then.
+        try (Snapshot theirs = upstream.snapshot().asItStands()) {
             requireWhole(theirs);
             deleteSurplus(theirs, deleting);
             if (freesMemory) {
@@ -83,7 +84,7 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
 
     private void deleteSurplus(Snapshot theirs, FeedPosition loading) {
         var deletes = new Repacker(feed, List.of(), stream.source());
-        try (Snapshot own = follower.snapshot()) {
+        try (Snapshot own = follower.snapshot().asItStands()) {
             SurplusKeys.forEach(
                     new SurplusKeys.Table(
                             follower.map().owners().size(), partition -> own.keys(feed.copy(), partition)),

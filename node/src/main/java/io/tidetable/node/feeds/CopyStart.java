@@ -14,7 +14,7 @@ import io.tidetable.wire.view.Problem;
 
 /**
  * Finds a copy's upstream. After a pause or a restore, the follower's gate is closed until the copy has caught up. If no job gives
- * what the feed takes, the copy has nothing to catch up with, so the follower goes on with the copy as it is.
+ * what the feed takes, the copy has nothing to catch up with, so a follower that does not look it up goes on with the copy as it is.
  */
 record CopyStart(Feed feed, Catalog follower, FeedStream stream) {
     Tidetable upstreamIn(Tidetable cluster) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** P6: what the follower may lack of a feed. A record counts from when its upstream epoch could be read. Any thread. */
 final class FeedLag {
@@ -50,7 +51,8 @@ final class FeedLag {
 
     synchronized Sources.Lag now() {
         long now = System.nanoTime();
-        List<Sources.Step> steps = sent.stream()
+        // What has yet to be sent is a step too, so that the controller can tell this feed's lag from the others'.
+        List<Sources.Step> steps = Stream.concat(sent.stream(), Stream.of(new Batch(Long.MAX_VALUE, coveredNanos)))
                 .map(batch -> new Sources.Step(batch.endOffset, now - batch.sinceNanos))
                 .toList();
         return new Sources.Lag(true, now - coveredNanos, List.of(new Sources.Sent(source, Feed.STREAM, steps)));

@@ -230,6 +230,16 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public boolean looksUp(int table) {
+            return real.looksUp(table);
+        }
+
+        @Override
+        public List<Integer> downstreamOf(int table) {
+            return real.downstreamOf(table);
+        }
+
+        @Override
         public List<KeyField> keyFields() {
             return real.keyFields();
         }

@@ -129,11 +129,12 @@ record Teams(LocalCluster cluster, Path jar) implements AutoCloseable {
     static Map<String, Long> sums(Tidetable client, String table) {
         return client.jobOf(table).withSnapshot(snapshot -> {
             Map<String, Long> sums = new ConcurrentHashMap<>();
-            snapshot.scan(
-                    table,
-                    2,
-                    page -> page.forEach(
-                            (key, row) -> sums.put(new String(key, StandardCharsets.UTF_8), row.getLong("sum"))));
+            snapshot.asItStands()
+                    .scan(
+                            table,
+                            2,
+                            page -> page.forEach((key, row) ->
+                                    sums.put(new String(key, StandardCharsets.UTF_8), row.getLong("sum"))));
             return sums;
         });
     }

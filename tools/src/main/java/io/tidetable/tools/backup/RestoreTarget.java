@@ -81,7 +81,7 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
                         + JobSpec.PAUSED.name() + "=" + JobSpec.PAUSED.value();
         for (Catalog.Table table : catalog.tables())
             if (!isUnwatchedCopy(table.name(), catalog) && !countsAWalk(table))
-                snapshot.scan(table.name(), SCAN_THREADS, _ -> {
+                snapshot.asItStands().scan(table.name(), SCAN_THREADS, _ -> {
                     throw notEmpty("table '" + table.name() + "' has rows" + advice);
                 });
     }
@@ -181,8 +181,11 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
                 if (snapshot.catalog().feeds().filling(table.name()).isPresent() || countsAWalk(table)) continue;
                 ExpiredRows gone = manifest.expiredByNow(snapshot.catalog(), table.name());
                 LongAdder difference = new LongAdder();
-                snapshot.scan(
-                        table.name(), SCAN_THREADS, page -> page.forEach((key, row) -> difference.add(hash(key, row))));
+                snapshot.asItStands()
+                        .scan(
+                                table.name(),
+                                SCAN_THREADS,
+                                page -> page.forEach((key, row) -> difference.add(hash(key, row))));
                 rows.forEachRow(table.name(), (key, deadline, row) -> {
                     if (!gone.hasPassed(deadline, row)) difference.add(-hash(key, row));
                 });

@@ -38,7 +38,7 @@ final class KeyHolders {
     private final KeyMentions mentions;
 
     KeyHolders(Snapshot snapshot, Collection<RowKey> rows) {
-        this.snapshot = snapshot;
+        this.snapshot = snapshot.asItStands();
         catalog = snapshot.catalog();
         mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
     }

@@ -57,12 +57,13 @@ record Traces(
             Catalog.Table table = catalog.tables().get(number);
             // An expired row that is yet to be reported cannot be read, but is still stored.
             if (table.expiryMillis() > 0 && catalog.isWatched(number))
-                snapshot.scanWithDeadlines(
-                        table.name(),
-                        SCAN_THREADS,
-                        page -> page.forEach((key, row) -> {
-                            if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
-                        }));
+                snapshot.asItStands()
+                        .scanWithDeadlines(
+                                table.name(),
+                                SCAN_THREADS,
+                                page -> page.forEach((key, row) -> {
+                                    if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
+                                }));
         }
         return new Traces(
                 List.copyOf(own), unindexed(snapshot, keys), List.copyOf(others), tables, ResendStream.in(snapshot));
@@ -73,14 +74,15 @@ record Traces(
         for (Catalog.Table table : snapshot.catalog().tables())
             if (table.kind() instanceof TableKind.Replaced replaced
                     && TableKind.of(replaced.formerName()) instanceof TableKind.Index)
-                snapshot.scan(
-                        table.name(),
-                        SCAN_THREADS,
-                        page -> page.forEach((value, row) -> {
-                            if (IndexRows.keysIn(row.getBytes(IndexRows.KEYS)).stream()
-                                    .map(ByteBuffer::wrap)
-                                    .anyMatch(keys::contains)) found.add(new RowKey(table.name(), value));
-                        }));
+                snapshot.asItStands()
+                        .scan(
+                                table.name(),
+                                SCAN_THREADS,
+                                page -> page.forEach((value, row) -> {
+                                    if (IndexRows.keysIn(row.getBytes(IndexRows.KEYS)).stream()
+                                            .map(ByteBuffer::wrap)
+                                            .anyMatch(keys::contains)) found.add(new RowKey(table.name(), value));
+                                }));
         return List.copyOf(found);
     }
 }

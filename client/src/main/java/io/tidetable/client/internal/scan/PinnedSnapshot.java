@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** An epoch that every node has pinned under a lease, which is renewed until it is closed. */
 public final class PinnedSnapshot implements Snapshot {
     private static final Duration LEASE = Duration.ofSeconds(30);
+    private static final Duration WHOLE_PATIENCE = Duration.ofMinutes(1);
     private static final int TRIES = 10;
     private static final int READS = 5;
 
@@ -54,29 +55,50 @@ public final class PinnedSnapshot implements Snapshot {
     private final Topology topology;
 
     private final long epoch;
-    private final long scan = ThreadLocalRandom.current().nextLong();
+    private final long scan;
     private final Future<?> renewal;
+    private volatile List<Integer> unfinishedTables = List.of();
+    private volatile boolean refusedTable;
 
     private PinnedSnapshot(Dispatcher dispatcher, long epoch) {
         this.dispatcher = dispatcher;
         this.epoch = epoch;
+        scan = ThreadLocalRandom.current().nextLong();
         topology = dispatcher.view().topology();
-
         long period = LEASE.toMillis() / 5;
         renewal = dispatcher.loop().scheduleAtFixedRate(() -> pinAll(LEASE), period, period, TimeUnit.MILLISECONDS);
     }
 
-    public static Snapshot take(Tidetable client, Dispatcher dispatcher) {
+    /** One that shares the other's lease, and refuses no table. */
+    private PinnedSnapshot(PinnedSnapshot other) {
+        dispatcher = other.dispatcher;
+        epoch = other.epoch;
+        scan = other.scan;
+        topology = other.topology;
+        renewal = other.renewal;
+    }
+
+    public static PinnedSnapshot take(Tidetable client, Dispatcher dispatcher) {
         return atNewestEpoch(() -> client.session().sync(), dispatcher, epoch -> {
             PinnedSnapshot snapshot = new PinnedSnapshot(dispatcher, epoch);
             try {
-                snapshot.pinAll(LEASE).forEach(Futures::await);
+                snapshot.pin();
                 return snapshot;
             } catch (RefusedException e) {
                 snapshot.close();
                 throw e;
             }
         });
+    }
+
+    private void pin() {
+        var marks = ask(topology.owner(0), Reply.EpochTime.class, id -> new Request.GetEpochTime(id, epoch));
+        pinAll(LEASE).forEach(Futures::await);
+        Reply.EpochTime marked = Futures.await(marks);
+        // A deploy marks earlier epochs too.
+        if (marked.catalogVersion() < catalog().version())
+            throw new RefusedException(Refusal.EPOCH_GONE, "a job is being deployed");
+        unfinishedTables = marked.unfinishedTables();
     }
 
     /** Epochs stay readable for about a second, so the pins may come too late, and are then tried on a newer one. */
@@ -93,12 +115,19 @@ public final class PinnedSnapshot implements Snapshot {
     }
 
     /** An owner that is lost takes its old epochs with it, so a reader that this cuts off needs a new snapshot. */
-    public static <T, E extends Exception> T read(Tidetable client, Reader<T, E> reader) throws E {
-        for (int reads = 1; ; reads++) {
-            try (Snapshot snapshot = client.snapshot()) {
-                return reader.read(snapshot);
+    public static <T, E extends Exception> T read(Tidetable client, Dispatcher dispatcher, Reader<T, E> reader)
+            throws E {
+        long deadlineNanos = System.nanoTime() + WHOLE_PATIENCE.toNanos();
+        for (int reads = 1; ; ) {
+            try (PinnedSnapshot snapshot = take(client, dispatcher)) {
+                try {
+                    return reader.read(snapshot);
+                } catch (RefusedException e) {
+                    // The next snapshot waits for a later tick.
+                    if (!snapshot.refusedTable || System.nanoTime() - deadlineNanos > 0) throw e;
+                }
             } catch (RefusedException e) {
-                if (!isCutOff(e) || reads == READS) throw e;
+                if (!isCutOff(e) || reads++ == READS) throw e;
             }
         }
     }
@@ -131,12 +160,30 @@ public final class PinnedSnapshot implements Snapshot {
     }
 
     @Override
+    public void requireWhole(String table) {
+        if (!unfinishedTables.contains(topology.table(table).number())) return;
+        refusedTable = true;
+        throw new RefusedException(
+                Refusal.BUSY,
+                ("table '%s' is not whole at epoch %d: it is still taking in existing rows, its timers, windows or expiries are paused"
+                                + " or catching up, or it rests on a copy that is behind")
+                        .formatted(table, epoch));
+    }
+
+    @Override
+    public Snapshot asItStands() {
+        return new PinnedSnapshot(this);
+    }
+
+    @Override
     public void scan(String table, IntPredicate partitions, int threads, Consumer<RowPage> pages) {
+        requireWhole(table);
         scan(topology.table(table), partitions, threads, pages);
     }
 
     @Override
     public void scanWithDeadlines(String table, int threads, Consumer<RowPage> pages) {
+        requireWhole(table);
         Schema own = topology.table(table);
         scan(
                 new Schema(own.name(), own.number(), Deadlines.insert(own.fields(), 0)),
@@ -147,6 +194,7 @@ public final class PinnedSnapshot implements Snapshot {
 
     @Override
     public Iterator<byte[]> keys(String table, int partition) {
+        requireWhole(table);
         Schema schema = topology.table(table);
         var noFields = new Selection(schema.number(), List.of(), new byte[0], Projection.of(new BitSet()), false);
         return new PartKeys(

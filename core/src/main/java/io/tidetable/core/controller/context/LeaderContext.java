@@ -11,10 +11,13 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Program;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +28,14 @@ public final class LeaderContext {
     private final NodeConfig config;
     private final Ports ports;
     private final ClusterState state;
+    private final Supplier<Map<Integer, Program>> programs;
     private final Dispatch dispatch;
     private final Tally tally = new Tally();
     private final long startNanos;
     private boolean left;
 
-    public LeaderContext(NodeConfig config, Ports ports, ClusterState state) {
+    public LeaderContext(NodeConfig config, Ports ports, ClusterState state, Supplier<Map<Integer, Program>> programs) {
+        this.programs = programs;
         this.config = config;
         this.ports = ports;
         this.state = state;
@@ -56,6 +61,11 @@ public final class LeaderContext {
 
     public ClusterState state() {
         return state;
+    }
+
+    /** The current job, if this node has loaded it. */
+    public Optional<Program> program() {
+        return Optional.ofNullable(programs.get().get(state.job().number()));
     }
 
     public Tally tally() {

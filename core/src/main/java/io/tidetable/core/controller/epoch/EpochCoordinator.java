@@ -293,11 +293,9 @@ public final class EpochCoordinator {
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
         List<Integer> unfinished = prepared.values().stream()
                 .flatMap(report -> report.timers().delays().unfinishedTables().stream())
-                .distinct()
-                .sorted()
                 .toList();
         var commit = new Decision.Commit(
-                new CommittedEpoch(epoch.epoch(), epoch.timeMillis(), unfinished),
+                epoch.withUnfinished(unfinished).withUnfinished(input.unfinishedTables()),
                 touched.toByteArray(),
                 input.manifest().consumed());
         List<Decision> decisions = new ArrayList<>(state.arrears().endOfBatch());

@@ -37,6 +37,7 @@ public final class InputAdmission {
     private final ShuffleBudgets shuffleBudgets;
     private final Alignment alignment = new Alignment();
     private final SourceWatermarks clocks;
+    private final LaggingCopies copies;
     private Manifest manifest;
     private BehindStreams behind = new BehindStreams(new TreeSet<>());
     private List<EpochRun.StreamHash> finished = List.of();
@@ -66,6 +67,7 @@ public final class InputAdmission {
         sizer = new EpochSizer(context.tuning().rangeBytes(), hadNoInput());
         shuffleBudgets = new ShuffleBudgets(state, context.tuning().shuffleBytes());
         clocks = new SourceWatermarks(state);
+        copies = new LaggingCopies(context);
         manifest = Manifest.of(Map.of(), state, false);
     }
 
@@ -78,7 +80,9 @@ public final class InputAdmission {
         backpressure = latest;
         if (latest.stopsEvents()) stoppedNanos = nowNanos;
         if (latest.stopsEvents() || nowNanos - stoppedNanos > RECENT_NANOS) recentBackpressure = latest;
-        alignment.follow(FeedGate.of(state), state.job().catalog());
+        copies.ticked(nowNanos);
+        List<Integer> laggingCopies = copies.awaited();
+        alignment.follow(FeedGate.of(state, laggingCopies), state.job().catalog());
         return new ToExecutor.Tick(
                 number,
                 state.version(),
@@ -90,11 +94,13 @@ public final class InputAdmission {
                 clocks.all(),
                 full,
                 checkpointsBehind,
-                backpressure);
+                backpressure,
+                laggingCopies);
     }
 
     /** Call with the answers to each tick. Returns whether a lack of room keeps the saved work, and so any epoch, from running. */
     public boolean waitsForRoom(Reports reports, long nowNanos) {
+        copies.read(reports);
         full = reports.full();
         checkpointsBehind = reports.checkpointsBehind();
         admitsInput = false;
@@ -106,11 +112,12 @@ public final class InputAdmission {
         boolean hasRoom = alignment.takesInput(reports.byMember().values()) && !backpressure.stopsEvents();
         boolean needsEpoch = shuffleBudgets.heldWorkBack()
                 || state.arrears().any()
+                || !unfinishedTables().isEmpty()
                 || !state.recent(1).getFirst().unfinishedTables().isEmpty()
                 || state.purges().awaitsRequestIds();
         Catalog catalog = state.job().catalog();
         boolean needsTime = catalog.hasOwnWork();
-        FeedGate gate = FeedGate.of(state);
+        FeedGate gate = FeedGate.of(state, copies.awaited());
         Predicate<ToController.Range> takes = range -> !FeedGate.isOutdated(range.stream(), range.state(), state)
                 && (gate.passesRecords(range.stream())
                         || (range.events() == 0 && (!range.stream().isFeed() || gate.passes(range.stream()))));
@@ -149,6 +156,11 @@ public final class InputAdmission {
                 behind.holds(), finished, time.followsUnmeasuredStop(), time.timersMillis(epoch.timeMillis()));
         return new ToExecutor.Open(
                 tick, state.version(), epoch, manifest.attempts(), news, plan.shuffleBudget(), closing);
+    }
+
+    /** P6: the tables that the open epoch leaves unfinished for lack of input from other jobs. */
+    public List<Integer> unfinishedTables() {
+        return copies.unfinishedTables();
     }
 
     /** That of the last tick that was answered. */

@@ -36,6 +36,12 @@ public interface Program {
     /** The tables whose changes may lead the job to look up a copy of another job's table. */
     Set<Integer> tablesThatLookUpCopies();
 
+    /** Whether some stage looks rows up in that table. */
+    boolean looksUp(int table);
+
+    /** That table, and all that its changes may write. */
+    List<Integer> downstreamOf(int table);
+
     /** Decides how far a read task goes. Each question tells it about how many bytes the task has made for each node. */
     interface Budget {
         Budget UNLIMITED = new Budget() {
