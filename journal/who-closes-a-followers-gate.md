@@ -16,6 +16,6 @@
 **A follower without room** [could not catch up, and held back the timers that would have made room](bugs/feeds-full-follower-stays-shut-after-resume.md). Its timers now go on while every copy is whole.
 
 **Outages and hangs** end without a decision. There the feed of an output waits by itself (`CopiesFirst`): while it is behind, it sends no record before the copies of the same upstream have that record's epoch. It costs nothing while the feed keeps up.
-Producers and timers do not wait then. They find a whole but older upstream epoch, and reads are stale, as whenever a feed is behind.
+Producers and timers did not wait then, which was [a bug](bugs/admitted-follower-looks-up-old-copy-after-outage.md). Now [a follower waits for its copies](a-follower-waits-for-its-copies.md).
 
 **A wrong guess.** The first build asked the upstream for its job, to see whether it was being restored. The feeds' account lacks the admin right, so no copy loaded. It now asks for the status.
