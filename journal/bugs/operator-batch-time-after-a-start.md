@@ -17,5 +17,5 @@ Calendars that are further ahead have been stepped, and are treated as under a r
 | Let `accept-clock` set batch time back | Folds, deadlines and the offsets of resent dead letters rely on its never going back. |
 | Count the uptime since the new boot | The disk may have moved to a machine that has run for a year. |
 
-**Test:** `MeasuredStopTest` and `UptimeStopwatchTest`. The two in `BatchClockTest` whose names start with `expectedToFail` show what is left.
+**Test:** `MeasuredStopTest` and `UptimeStopwatchTest`. The one in `BatchClockTest` whose name starts with `expectedToFail` shows what is left. A stop of up to ten minutes [is now believed](admitted-expired-rows-served-after-reboot.md).
 **Cost:** rows whose deadline falls into a measured stop expire at the start, without an operator's word. Clocks that were rightly stepped during one are followed after ten minutes at the earliest.

@@ -11,7 +11,8 @@ import java.util.OptionalLong;
  * @param missed what lay between the cursor and these records, but is no longer kept
  * @param next where the next page starts
  * @param backlog how many committed records follow this page
- * @param stale whether later epochs may have committed than the nodes that answered know of
+ * @param stale whether later epochs may have committed than the nodes that answered know of, work that feeds the output has yet to
+ *     run, or the job no longer has the output
  */
 public record OutputPage(
         List<OutputRecord> records, Optional<Missed> missed, OutputCursor next, long backlog, boolean stale) {

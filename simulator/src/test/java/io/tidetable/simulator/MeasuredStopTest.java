@@ -67,6 +67,28 @@ class MeasuredStopTest extends Script {
         assertThat(lagMillis() - before).isBetween(-2000L, 2000L);
     }
 
+    @Test
+    void afterAnUnmeasuredStopOfHoursTablesWithLifetimesAreMarked() {
+        serve();
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.version(2))))
+                .isInstanceOf(Reply.Done.class);
+        world.timeline.runFor(2 * SECOND);
+        world.servers.forEach(
+                server -> server.handicaps.wallStepMillis = Duration.ofHours(3).toMillis());
+        restartAll();
+        world.timeline.runFor(2 * SECOND);
+        assertThat(isMarked("lately")).isTrue();
+        assertThat(isMarked("accounts")).isFalse();
+
+        answer(leader(), new AdminRequest.AcceptClock(0));
+        world.timeline.runFor(2 * SECOND);
+        assertThat(isMarked("lately")).isFalse();
+    }
+
+    private boolean isMarked(String table) {
+        return state.recent(1).getFirst().isUnfinished(state.job().catalog().tableIndex(table));
+    }
+
     private void stopAllFor(long nanos) {
         world.servers.forEach(Server::kill);
         world.timeline.runFor(nanos);

@@ -208,6 +208,25 @@ class HistoryTest {
     }
 
     @Test
+    void aRowKeepsItsPastWhileABurstOfExpiriesIsRecorded() {
+        try (var job = new JobTester(BANS, Map.of("expires", "1"))) {
+            for (int epoch = 0; epoch < 6; epoch++) {
+                for (int viewer = 0; viewer < 2000; viewer++) job.send("strikes", Map.of("key", epoch + "-" + viewer));
+                job.advance(ofMinutes(1)).runEpoch();
+            }
+            long then = job.update(ann().set("banned", true))
+                    .advance(ofMinutes(1))
+                    .runEpoch()
+                    .timeMillis();
+            job.advance(ofHours(1)).runEpoch();
+
+            assertThat(story(job)).as("the expiry has yet to be recorded").hasSize(1);
+            assertThat(job.rowAsOf("viewers", "ann", then).map(HistoryTest::kept))
+                    .hasValue("true");
+        }
+    }
+
+    @Test
     void aDeletedHistoryRefusesEarlierTimesAndKeepsNoValueOfItsEpoch() {
         try (var job = new JobTester(BANS)) {
             long old = job.update(ann().set("note", "old")).runEpoch().timeMillis();

@@ -10,6 +10,7 @@ import io.tidetable.client.json.OutputJson;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.storage.io.Presence;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.text.TextFile;
 import java.io.FileDescriptor;
@@ -69,8 +70,14 @@ public final class FollowCommand extends OneTableCommand {
             missed |= page.missed().isPresent();
             cursor = page.next();
             save(cursor);
+            if (page.stale() && page.backlog() == 0) requireGiven(client);
         } while (cursor.completeEpoch() < last);
         if (missed) throw new IOException("some records were missed");
+    }
+
+    private void requireGiven(Tidetable client) throws IOException {
+        if (OutputFields.isDropped(client.jobOf(table()).map().catalog(), output))
+            throw new IOException("the job no longer has the output '" + output + "', so no more records will come");
     }
 
     private void save(OutputCursor cursor) throws IOException {

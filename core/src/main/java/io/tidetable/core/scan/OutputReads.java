@@ -9,8 +9,10 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.kind.TableKind;
 
 /** Answers the readers of outputs from the newest committed epoch. It keeps nothing for them, so none can hold anything up. */
 public final class OutputReads {
@@ -53,6 +55,12 @@ public final class OutputReads {
         context.host().execute(() -> reads.whenAt(needed, request.waitMillis(), request, caller, later));
     }
 
+    /** The catalog keeps an output that a deploy has dropped or renamed, and it must not pass for a quiet one. */
+    private static boolean isDropped(int table, Catalog catalog) {
+        return catalog.tables().get(table).kind() instanceof TableKind.Log log
+                && OutputFields.isDropped(catalog, log.output());
+    }
+
     /** Any thread. It takes the view only now, since an epoch that was chosen before a wait may have been freed. */
     private Reply answer(Request.ReadOutput request, int partition) {
         View view = reads.view();
@@ -65,7 +73,9 @@ public final class OutputReads {
             return new Reply.OutputSlice(
                     request.id(),
                     view.newest().epoch(),
-                    reads.stale(view, view.newest()) || view.newest().isUnfinished(request.table()),
+                    reads.stale(view, view.newest())
+                            || view.newest().isUnfinished(request.table())
+                            || isDropped(request.table(), view.catalog()),
                     view.catalog().version(),
                     slice.complete(),
                     slice.first(),

@@ -225,6 +225,11 @@ public final class CompiledProgram implements Program {
     }
 
     @Override
+    public List<Integer> tablesOnBatchTime() {
+        return new Downstream(plan).ofBatchTime().tables();
+    }
+
+    @Override
     public List<KeyField> keyFields() {
         return KeyFields.of(plan);
     }

@@ -163,6 +163,11 @@ public final class ReloadableProgram implements Program {
     }
 
     @Override
+    public List<Integer> tablesOnBatchTime() {
+        return with(CompiledProgram::tablesOnBatchTime);
+    }
+
+    @Override
     public List<KeyField> keyFields() {
         return live().keyFields();
     }

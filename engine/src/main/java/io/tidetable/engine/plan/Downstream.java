@@ -2,6 +2,7 @@ package io.tidetable.engine.plan;
 
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.wire.kind.TableKind;
 import java.util.BitSet;
 import java.util.List;
 
@@ -48,6 +49,19 @@ public final class Downstream {
         // Work that a watermark should have passed is as much behind as work that it has passed.
         for (Timing.Sequence sequence : plan.timing().sequences())
             if (sequence.clocks().anyMatch(clock -> tableOf(clock) == table)) visit(sequence);
+        return this;
+    }
+
+    /** Adds all work that batch time makes due: expiries, and the timers of the job and of its windows. */
+    public Downstream ofBatchTime() {
+        for (int table = 0; table < plan.tables().size(); table++) {
+            Plan.Target target = plan.tables().get(table);
+            if (target.expiryMillis() > 0 && TableKind.of(target.shape().name()) instanceof TableKind.Declared)
+                ofTable(table);
+        }
+        for (Timing.Timer timer : plan.timing().timers()) if (!timer.inEventTime() && !timer.builtIn()) ofTimer(timer);
+        for (Timing.Window window : plan.timing().windows())
+            if (window.sequence().isEmpty()) ofTimer(window.timer());
         return this;
     }
 

@@ -240,6 +240,11 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public List<Integer> tablesOnBatchTime() {
+            return real.tablesOnBatchTime();
+        }
+
+        @Override
         public List<KeyField> keyFields() {
             return real.keyFields();
         }

@@ -12,6 +12,7 @@ import java.util.List;
 /**
  * Events move members between teams. The tables' names start with {@code prefix}. With {@code derived}, the members have a history,
  * indexes and a ranking within teams, and a table counts each team from the existing rows on. A window counts each member's moves.
+ * With {@code derived=2} there is no index on the team.
  */
 public final class MembersJob implements Job {
     @Override
@@ -38,10 +39,8 @@ public final class MembersJob implements Job {
                     .count("moves_1h");
         }
         if (job.intParameter("derived", 0) == 0) return;
-        members.keepHistory(Duration.ofHours(1), banned, email)
-                .index(email)
-                .index(team)
-                .rankBy(score, team);
+        members.keepHistory(Duration.ofHours(1), banned, email).index(email).rankBy(score, team);
+        if (job.intParameter("derived", 0) == 1) members.index(team);
         countTeams(job, members.changesWithExistingRows("teams"), team, job.table(prefix + "teams"));
     }
 

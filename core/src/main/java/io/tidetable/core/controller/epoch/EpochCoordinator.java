@@ -24,6 +24,7 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.metadata.upgrade.UndatedWatches;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.view.JobView;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Drives epochs through their phases, one at a time. {@link InputAdmission} chooses what each takes, and {@link EpochTime}
@@ -295,7 +297,9 @@ public final class EpochCoordinator {
                 .flatMap(report -> report.timers().delays().unfinishedTables().stream())
                 .toList();
         var commit = new Decision.Commit(
-                epoch.withUnfinished(unfinished).withUnfinished(input.unfinishedTables()),
+                epoch.withUnfinished(unfinished)
+                        .withUnfinished(input.unfinishedTables())
+                        .withUnfinished(tablesInDoubt()),
                 touched.toByteArray(),
                 input.manifest().consumed());
         List<Decision> decisions = new ArrayList<>(state.arrears().endOfBatch());
@@ -306,6 +310,17 @@ public final class EpochCoordinator {
         new Sinks(state).holds().ifPresent(decisions::add);
         decisions.add(commit);
         return List.copyOf(decisions);
+    }
+
+    /** A controller that has yet to load the job cannot tell which tables go by batch time. */
+    private List<Integer> tablesInDoubt() {
+        if (!time.isInDoubt()) return List.of();
+        return context.program()
+                .map(Program::tablesOnBatchTime)
+                .orElseGet(
+                        () -> IntStream.range(1, state.job().catalog().tables().size())
+                                .boxed()
+                                .toList());
     }
 
     /**

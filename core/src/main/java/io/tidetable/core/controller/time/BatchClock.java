@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
  *
  * <p>It jumps to clocks that are far ahead if an operator says that they are right, or if that takes next to nothing off
  * any row's life. In the second case clocks that were seen to be stepped must first have stayed there for a while.
+ * After a restart of all machines it also believes a stop of some minutes. A longer one leaves it in doubt.
  */
 final class BatchClock {
     /** It gains at most this share of the time that passes, which makes up for drift and for a short stop of all. */
@@ -37,6 +38,7 @@ final class BatchClock {
     private long measuredMillis;
     private boolean measuredWhole;
     private boolean stoodStill;
+    private boolean inDoubt;
 
     /** @param committedMillis 0 in a new cluster, which takes whatever time the clocks give */
     BatchClock(long committedMillis, long nowNanos) {
@@ -64,15 +66,19 @@ final class BatchClock {
         // A stop during such a pause is a part of it.
         long unseen = first ? Math.min(wallMillis, measuredMillis) - millis : 0;
         if (stoodStill && Math.max(passed, unseen) > harmlessToRowsMillis(catalog)) passed = unseen = 0;
+        boolean unmeasuredStop = first && !measuredWhole && !stoodStill;
         stoodStill = false;
         // While the clocks are behind it goes at half speed, so that rows still expire.
         millis = Math.max(
                 millis + unseen,
                 Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR)));
         boolean believed = (first && !measuredWhole) || nowNanos - inStepNanos >= PROBATION.toNanos();
-        if (accepted || (believed && wallMillis - millis <= harmlessMillis(catalog)))
+        if (accepted
+                || (believed && wallMillis - millis <= harmlessMillis(catalog))
+                || (unmeasuredStop && wallMillis - millis <= PROBATION.toMillis()))
             millis = Math.max(millis, wallMillis);
         behindMillis = wallMillis - millis;
+        inDoubt = (inDoubt || unmeasuredStop) && behindMillis > 0;
         if (behindMillis <= 0) inStepNanos = nowNanos;
         first = false;
         accepted = false;
@@ -89,6 +95,7 @@ final class BatchClock {
     /** Call after {@link #follow}. This may set it back past a commit, since a cluster is empty when its restore begins. */
     void goOnFrom(Restoring restore, long wallMillis) {
         millis = restore.batchMillisAt(wallMillis);
+        inDoubt = false;
         behindMillis = wallMillis - millis;
     }
 
@@ -106,6 +113,11 @@ final class BatchClock {
                 .map(ttl -> ttl / HARMLESS_DIVISOR)
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /** Whether it lags by a stop that nobody has measured. If the clocks are right, rows should have expired and timers fired. */
+    boolean isInDoubt() {
+        return inDoubt;
     }
 
     boolean hasBeenRead() {

@@ -93,6 +93,11 @@ public final class EpochTime {
         unmeasuredStop = false;
     }
 
+    /** P6: whether the tables that go by batch time may be behind by the length of a stop. */
+    public boolean isInDoubt() {
+        return clock.isInDoubt();
+    }
+
     /** An operator says that the clocks are right. */
     public void accept() {
         clock.accept();

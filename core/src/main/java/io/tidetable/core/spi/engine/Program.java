@@ -42,6 +42,9 @@ public interface Program {
     /** That table, and all that its changes may write. */
     List<Integer> downstreamOf(int table);
 
+    /** The tables whose rows expire, those that timers and windows on batch time may write, and all that is downstream of them. */
+    List<Integer> tablesOnBatchTime();
+
     /** Decides how far a read task goes. Each question tells it about how many bytes the task has made for each node. */
     interface Budget {
         Budget UNLIMITED = new Budget() {

@@ -78,11 +78,20 @@ class BatchClockTest {
         assertThatThrownBy(() -> assertThat(offsetMillis()).isLessThan(1000)).isInstanceOf(AssertionError.class);
     }
 
-    /** For the same reason, a stop is not skipped if that could cost rows much of their life. */
     @Test
-    void expectedToFailAStopLeavesNoLagThoughRowsHaveShortLives() {
+    void aStopOfMinutesLeavesNoLagThoughRowsHaveShortLives() {
         run(1, 30_000, Duration.ofMinutes(30).toMillis());
-        assertThatThrownBy(() -> assertThat(offsetMillis()).isEqualTo(30_000)).isInstanceOf(AssertionError.class);
+        assertThat(offsetMillis()).isEqualTo(30_000);
+        assertThat(clock.isInDoubt()).isFalse();
+    }
+
+    @Test
+    void aLongerStopLeavesItInDoubtUntilAnOperatorsWord() {
+        run(5, DAY, DAY);
+        assertThat(clock.isInDoubt()).isTrue();
+        clock.accept();
+        run(1, DAY, DAY);
+        assertThat(clock.isInDoubt()).isFalse();
     }
 
     @Test
