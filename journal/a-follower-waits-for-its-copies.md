@@ -16,4 +16,4 @@ While a copy that some stage looks up lags, the gate is closed as for a load. A 
 
 **Updates** cannot wait, since the next epoch must apply them. A node refuses those whose changes look a copy up once a tick has named a lagging copy, and also when it has had no tick for four intervals. So such an update may still find a copy that is about six intervals old.
 
-**Still open.** A follower at its memory limit fires its timers on the old copy, since only they can make room. Nodes of 0.9.0 say too little, so the wait begins when the upgrade is finalized.
+**Still open.** The deletes of an erasure go on with an old copy, since a paused or removed upstream must not keep a person's data. A follower at its memory limit fires its timers on the old copy, since only they can make room. Nodes of 0.9.0 say too little, so the wait begins when the upgrade is finalized.

@@ -381,6 +381,7 @@ class FeedGateTest extends Script {
         List<Reply> play = produce(follower(), batch(PLAYS, true, "eve", 2));
         assertThat(update("checks", "eve")).isInstanceOf(Reply.Saved.class);
         assertThat(update("notes", "eve")).isInstanceOf(Reply.Refused.class);
+        assertThat(erase("notes", "ann")).isInstanceOf(Reply.Saved.class);
         world.timeline.runFor(5 * Timeline.SECOND);
         assertThat(play).isEmpty();
         assertThat(unfinishedTables()).contains("members", "missed").doesNotContain("scores");

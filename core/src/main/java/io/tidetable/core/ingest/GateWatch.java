@@ -18,6 +18,7 @@ final class GateWatch {
     private final Context context;
     private List<Integer> lagging = List.of();
     private long laggingSinceNanos;
+    private FeedGate byPositions = FeedGate.OPEN;
     private FeedGate forEvents = FeedGate.OPEN;
     private FeedGate forUpdates = FeedGate.OPEN;
     private volatile long informedUntilNanos;
@@ -36,9 +37,10 @@ final class GateWatch {
 
     /** Call after each change of the state. */
     void follow() {
-        forUpdates = FeedGate.of(context.state(), lagging);
-        boolean lasts = lagging.isEmpty() || context.now() - laggingSinceNanos > shortLagNanos();
-        forEvents = lasts ? forUpdates : FeedGate.of(context.state());
+        byPositions = FeedGate.of(context.state());
+        forUpdates = lagging.isEmpty() ? byPositions : FeedGate.of(context.state(), lagging);
+        boolean lasts = context.now() - laggingSinceNanos > shortLagNanos();
+        forEvents = lasts ? forUpdates : byPositions;
     }
 
     /** For events. */
@@ -53,6 +55,11 @@ final class GateWatch {
     /** A saved update cannot wait, so this one closes at the first word of a lag. */
     FeedGate forUpdates() {
         return forUpdates;
+    }
+
+    /** Whether the gate would be closed even if no copy lagged. */
+    boolean awaitsPositions() {
+        return byPositions.isClosed();
     }
 
     /** Whether the ticks tell of lagging copies at all. */

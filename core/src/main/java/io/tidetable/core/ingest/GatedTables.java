@@ -15,6 +15,7 @@ public final class GatedTables {
     private final Programs programs;
     private final GateWatch watch;
     private volatile IntPredicate gated = _ -> false;
+    private volatile boolean onlyLags;
     private volatile List<Integer> closing = List.of();
     private long version;
 
@@ -23,9 +24,13 @@ public final class GatedTables {
         this.programs = programs;
     }
 
-    /** Any thread. */
-    public boolean contains(int table) {
-        return gated.test(table) || (!closing.isEmpty() && closing.contains(table));
+    /**
+     * Any thread.
+     *
+     * @param erases an erasure must not wait for another job, so it goes on with a copy that is old but whole
+     */
+    public boolean contains(int table, boolean erases) {
+        return (gated.test(table) && !(erases && onlyLags)) || (!closing.isEmpty() && closing.contains(table));
     }
 
     /** Call before the last epoch ahead of a deploy takes its updates. */
@@ -42,6 +47,7 @@ public final class GatedTables {
     void follow(boolean hasRoomForFeeds, ClusterState state) {
         version = state.version();
         FeedGate gate = watch.forUpdates();
+        onlyLags = !watch.awaitsPositions();
         if (gate.lacksCopy() && gate.holdsOwnWork(hasRoomForFeeds)) gated = lookingUp(state);
         else if (hasRoomForFeeds && watch.hearsOfLags())
             gated = lookingUp(state).and(_ -> watch.missesTicks());

@@ -36,7 +36,7 @@ record UpdateCheck(Reads reads, GatedTables gated, boolean deletesDropped) imple
         try {
             RowUpdateReader body = checkedBody(update, view);
             String table = view.catalog().tables().get(body.table()).name();
-            if (gated.contains(body.table())) {
+            if (gated.contains(body.table(), request.erases())) {
                 update.refuse(
                         Refusal.BUSY,
                         "table '" + table

@@ -98,7 +98,7 @@ class RestartLifetimesTest {
     private static long rows(Tidetable client, String table) {
         return client.withSnapshot(snapshot -> {
             LongAdder rows = new LongAdder();
-            snapshot.scan(table, 2, page -> page.forEach((_, _) -> rows.increment()));
+            snapshot.asItStands().scan(table, 2, page -> page.forEach((_, _) -> rows.increment()));
             return rows.sum();
         });
     }
