@@ -11,6 +11,7 @@ class FeedLagTest {
     @Test
     void onlyTheSendersOwnOffsetShowsThatABatchHasCommitted() {
         lag.sent(100);
+        lag.covered(System.nanoTime());
 
         assertThat(ageAt(40)).isPositive();
         assertThat(ageAt(100)).isZero();
@@ -20,12 +21,21 @@ class FeedLagTest {
     @Test
     void aRivalsLaterBatchDoesNotPutAnAnsweredOneInDoubt() {
         lag.sent(100);
+        lag.covered(System.nanoTime());
         lag.committed(100);
 
         assertThat(ageAt(170)).isZero();
     }
 
+    @Test
+    void whatHasYetToBeSentCountsAtAnyOffset() {
+        assertThat(lag.now().sent().getFirst().ageNanosAt(100))
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(2).toNanos());
+    }
+
+    /** How much older the oldest batch that may be lacking is than what has yet to be sent. */
     private long ageAt(long offset) {
-        return lag.now().sent().getFirst().ageNanosAt(offset);
+        var now = lag.now();
+        return now.sent().getFirst().ageNanosAt(offset) - now.unsentNanos();
     }
 }
