@@ -59,7 +59,7 @@ public final class TwoAccounts implements AutoCloseable {
     public Reply usualReply(Request request) {
         boolean stale = gateway.node.stale;
         return switch (request) {
-            case Request.GetEpochTime _ -> new Reply.EpochTime(request.id(), NOW_MILLIS, 1);
+            case Request.GetEpochTime _ -> new Reply.EpochTime(request.id(), NOW_MILLIS, 1, List.of());
             case Request.Query query
             when query.order() instanceof Request.Query.ByField -> new Reply.Top(query.id(), 1, stale, 1, List.of());
             case Request.Query query ->
