@@ -276,6 +276,7 @@ class ReadTest {
         AtomicLong epoch = new AtomicLong(20);
         cluster.script = got -> {
             if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
+            else if (got.request() instanceof Request.GetEpochTime) got.reply(ReadTest::unmarked);
             else if (got.request() instanceof Request.Query scan) {
                 long rank = ((Request.Query.FromRank) scan.order()).rank();
                 byte[] found = rank == 1 ? new byte[] {1, (byte) got.node(), 1, 6} : new byte[0];
@@ -301,6 +302,7 @@ class ReadTest {
             if (got.request() instanceof Request.Sync) got.refuse(Refusal.UNAVAILABLE);
             else if (got.request() instanceof Request.GetEpoch)
                 got.reply(id -> new Reply.AtEpoch(id, got.node() == 1 ? 21 : 20));
+            else if (got.request() instanceof Request.GetEpochTime) got.reply(ReadTest::unmarked);
             else if (got.request() instanceof Request.AwaitEpoch wait)
                 got.reply(id -> new Reply.AtEpoch(id, committed.ceiling(wait.epoch())));
             else got.reply(Reply.Done::new);
@@ -317,6 +319,7 @@ class ReadTest {
         AtomicLong firstKept = new AtomicLong(22);
         cluster.script = got -> {
             if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
+            else if (got.request() instanceof Request.GetEpochTime) got.reply(ReadTest::unmarked);
             else if (!(got.request() instanceof Request.Query)) got.reply(Reply.Done::new);
             else if (epoch.get() <= firstKept.get()) got.refuse(Refusal.NOT_OWNER);
             else got.reply(id -> new Reply.Parts(id, List.of(new Reply.Part(new byte[0], Reply.Part.END)), false));
@@ -328,6 +331,10 @@ class ReadTest {
         assertThat(client.withSnapshot(reader)).isEqualTo(22);
         firstKept.set(epoch.get() + 5);
         assertThatThrownBy(() -> client.withSnapshot(reader)).isInstanceOf(RefusedException.class);
+    }
+
+    private static Reply unmarked(long id) {
+        return new Reply.EpochTime(id, 0, Integer.MAX_VALUE, List.of());
     }
 
     private long leastEpoch(Session reader, RowKey key) throws InterruptedException {
