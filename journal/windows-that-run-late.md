@@ -39,7 +39,15 @@ The test had missed this because each of its jobs had a fold that made the rows 
 
 ## Cost
 
-It has not been measured yet.
+`WindowBenchmark windows.jar 500 1200 600` times the processor for a live job in event time whose windows nothing watches. These are its second five minutes. The builds ran in turn on a crowded machine, and one more run of 0.9.0 was starved and gave no figure.
+
+| build | µs an event | of that, in the round with the waiting cells and the firings |
+| --- | --- | --- |
+| 0.9.0 | 3.4, 3.7 | 1.1, 1.2 |
+| now | 4.1, 3.9, 3.7 | 1.5, 1.4, 1.4 |
+
+The two pairs differ by 17% and 2%. Most of that is in the one round, where firings now go through the `Sequencer`. Lineage stayed at 59 bytes an event, and memory at 40 MB.
+A backfill of a watched window, and a load in which most keys are new, were not timed. Both must cost more.
 
 ## The test
 
