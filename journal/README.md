@@ -44,6 +44,8 @@ Each page records one decision or check: the problem, the options with their num
 - [Listing rows](listing.md). Rows are listed by a cursor that any node can continue.
 - [Queries at the owners](queries.md). Owners answer queries, and hints make a ranking fast.
 - [Watching rows](watching-rows.md). A watch is a loop of reads in the client.
+- [One gate for all reads](callers-without-a-token.md). Rights, epochs and stale marks are applied in one place, and HTTP callers without a token are served as a Redis pool is.
+- [When a table is whole](when-a-table-is-whole.md). One graph gives all stale marks.
 
 ## Failures and sick machines
 
@@ -68,6 +70,9 @@ Each page records one decision or check: the problem, the options with their num
 - [Sick machines in the simulator](sick-machines-simulated.md). Lossy, slow and starved machines in the simulator.
 - [Recovering from a restart of all, on slow machines](restart-of-all.md). Recovering on slow machines.
 - [Ways in which the cluster stopped for good](permanent-stops.md). Ways in which 0.6.0 stopped for good, and their fixes.
+- [Who decides that a machine is needed](who-needs-a-machine.md). One function of all jobs' statuses serves drains, retirements, health and handovers.
+- [A lead that lapses](a-lead-that-lapses.md). A controller that hangs or hears nobody loses its role.
+- [Telling a sick machine from a job that hangs](stuck-workers.md). One node with a stuck worker is fenced, and no more.
 
 ## Storage and memory
 
@@ -83,6 +88,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Cold rows](cold-rows.md). Rows that do not fit go to disk.
 - [What the memory limit covers](memory-limit.md). The limit covers more than rows.
 - [Freeing a table's rows](freeing-rows.md). A command deletes rows, even at the memory limit.
+- [A budget for lineage](a-budget-for-lineage.md). Input waits for checkpoints or disk space, and full disks recover.
 
 ## Speed of the job
 
@@ -159,6 +165,8 @@ Each page records one decision or check: the problem, the options with their num
 - [Deploys and imports that lost data in silence](deploys-and-imports.md). A command must name what it would lose.
 - [Declared field names](declared-field-names.md). A job declares its fields' former names.
 - [Parameters carry over](parameters-carry-over.md). The controller merges a deploy's parameters with the running ones.
+- [A follower waits for its copies](a-follower-waits-for-its-copies.md). A copy lags unless its feed vouches for it.
+- [Windows that run late](windows-that-run-late.md). A backfill shows each step, and late events become dead letters.
 
 ## Kafka and files
 
@@ -196,6 +204,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Certificates and secrets that change while nodes run](renewing-secrets.md). Certificates and secrets change while nodes run.
 - [Clients from before 0.8.0 are refused](old-clients-are-refused.md). Clients from before 0.8.0 are told to upgrade.
 - [The Helm chart](helm-chart.md). What the chart does about failure domains and scaling in.
+- [One flag for all fixes that change what a fold writes](revised-rules.md). Finalizing the upgrade starts a job version with the revised rules.
 
 ## Earlier figures
 

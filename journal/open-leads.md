@@ -8,12 +8,29 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Jedis's `scanIteration` scans replicas too, and so gets each key once for each node. The manual says to scan in plain mode.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - `erase` does not search other rows' fields, and says so.
+- `erase --resume` takes wrong keys once event time has passed the erasure's records, or if the erasure waits only for another job. It never checks the tables.
+- An update can land for 5 s after its port's node was killed, although the caller has seen a broken connection.
+- During a rolling upgrade, a cut-off node of 0.9.0 can give an older epoch, marked stale, to a read-only HTTP caller without a token.
+- A follower at its memory limit fires timers on an old copy. An erasure's deletes look an old copy up, and an update may find one that is six intervals old.
+- A look-up in a table of the same job that is not whole takes that table as it stands. A timer that a later stage sets for a past time fires an epoch later, with no mark.
+- After a reboot of all machines that took over ten minutes, the stale marks end if the controller changes. If most machines boot with clocks up to ten minutes fast, rows expire that much early.
+- A reader that first asks after a rollback has brought a dropped output back is not told of the gap.
+- While timers are paused, a window renews no TTL, so a row can expire although the window has newer events for it. A watched window whose panes fill up in a pause skips past figures.
+- Two windows of one table catch up one after the other, so a change may pair figures of different times. After an outage, a fold in batch time first reads a window's figure from before, and a history dates the window's late writes by their epoch.
+- Panes that 0.9.0 exported carry no mark of their measure. An export of panes lacks the cells that still wait for the watermark.
+- `ingest` takes a file that was overwritten in place, and begins with its old bytes, for grown. It applies a copy that is both reordered and edited again, and a half-written row whose writer is in another container.
+- `import` resets a field that only some lines lack.
+- A letter of a `job.schema` that has gained a field is resent with that field's default. A rename from `due` to `due_at` turns a schema's dates from days into milliseconds.
+- `rewind --to` a time past retention starts at the earliest record without a word. A deploy that leaves a Kafka source with one bytes field gives that field the whole value.
+- `restore` and `import` date records by the clock of the command's machine. An interrupted `extract` of an output leaves a cut file under its final name.
+- `accept-clock` may shorten a `key-lifetime` of over 2,048 intervals.
 
 ## Possible stops, only read
 
 - A follower that fills up in the middle of a load, or of a large upstream epoch, holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
-- Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
+- After a node's death among nearly full disks, the repair does not look at the room that is left. The balancer knows no disk sizes. Disks that 0.9.0 has filled, and stores under 128 MiB, have no ballast.
+- If the node that takes over a stuck worker's partitions is sick too, it is not fenced, and epochs wait.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.
 - A thread that `main` starts keeps its version's static data, so repeated deploys can fill the heap. The heap's guard does not check methods of over 8,000 bytes.
 - Before the guard refuses a record, it clears soft references by an allocation that must fail. If the heap fills up just then, the collector may refuse a thread of the node too, which ends the node. A record may still wait 30 s for heap if it blocks the heap's holder through a semaphore or a chain of locks.
