@@ -177,6 +177,10 @@ class PendingErasureTest extends LedgerCluster {
         String controller = run("status").json().get("controller").asString();
         for (var node : cluster.nodes()) if (node.id().equals(controller)) node.kill();
         cluster.revive();
+        await().atMost(LONG).until(() -> progress(begun).get("needs_keys").asBoolean());
+        assertThat(run("erase", "totals", "^other", "--resume", number, "--no-wait")
+                        .error())
+                .contains("do not name these keys");
         passTheClock();
         await().atMost(LONG).until(() -> !row("^carol-forgotten").isNull());
 

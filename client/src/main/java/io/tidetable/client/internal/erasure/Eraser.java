@@ -20,6 +20,7 @@ import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.erasure.KeyHolder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -156,8 +157,18 @@ public final class Eraser {
                     || waiting.isEmpty()
                     || !pending.rows().isEmpty()) continue;
             requireRows(number, waiting.get().namedRows(), rows);
+            requireKeys(number, waiting.get(), rows);
             if (!eraseAgainOnceFolded(erasure, waiting.get(), rows)) record(erasure, rows);
         }
+    }
+
+    /** The cluster keeps no trace of the keys, so only the records that wait can show that these are others. */
+    private void requireKeys(long number, KeyHolder.WaitingRecords waiting, List<RowKey> given) {
+        if (client.withSnapshot(snapshot -> new KeyHolders(snapshot, given).missesRecordsOf(waiting)))
+            throw RefusedException.invalid(
+                    ("the records that erasure %d waits for do not name these keys: give the same tables and keys."
+                                    + " If these are the same, try again once event time has passed %s")
+                            .formatted(number, Instant.ofEpochMilli(waiting.throughMillis())));
     }
 
     static void requireRows(long number, int count, List<RowKey> given) {

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,11 +55,27 @@ final class KeyHolders {
 
     /** By table, the event time of the newest waiting record that names a key, among those up to that time. */
     Map<String, Long> waitingRecords(long throughMillis) {
+        return newestWaiting(
+                throughMillis,
+                table -> TableKind.of(table) instanceof TableKind.Held held
+                        ? record -> mentions.inRecord(fieldsOf(held.source()), record)
+                        : mentions::inKeptRecord);
+    }
+
+    /** Whether records of that holder may still wait, while those that name these keys are not the ones. */
+    boolean missesRecordsOf(KeyHolder.WaitingRecords holder) {
+        long through = holder.throughMillis();
+        Map<String, Long> all =
+                newestWaiting(through, table -> record -> holder.tables().contains(table));
+        if (all.isEmpty()) return false;
+        Map<String, Long> own = waitingRecords(through);
+        return own.isEmpty() || (all.containsValue(through) && !own.containsValue(through));
+    }
+
+    private Map<String, Long> newestWaiting(long throughMillis, Function<String, Predicate<byte[]>> wantedIn) {
         Map<String, Long> newest = new ConcurrentSkipListMap<>();
         for (String table : heldTables(catalog)) {
-            Predicate<byte[]> namesKey = TableKind.of(table) instanceof TableKind.Held held
-                    ? record -> mentions.inRecord(fieldsOf(held.source()), record)
-                    : mentions::inKeptRecord;
+            Predicate<byte[]> wanted = wantedIn.apply(table);
             snapshot.scan(
                     table,
                     SCAN_THREADS,
@@ -69,7 +86,7 @@ final class KeyHolders {
                             int length = in.getInt();
                             byte[] record = new byte[Math.max(0, Math.min(length, in.remaining()))];
                             in.get(record);
-                            if (length > 0 && time <= throughMillis && namesKey.test(record))
+                            if (length > 0 && time <= throughMillis && wanted.test(record))
                                 newest.merge(table, time, Math::max);
                         }
                     }));
