@@ -2,6 +2,8 @@
 
 Up to 0.8.0 the known issues had three rows about `ingest` and files. One was a bug, and is [fixed](bugs/files-skipped-last-lines-applied-twice.md). The other two, and reordered copies, have no right answer that a program could find. This page shows why, and what we refuse instead.
 
+0.10.0 has reversed two of the decisions below. It refuses [a replacement with another inode](bugs/admitted-replaced-file-skips-new-events.md), and [a whole copy in another order](bugs/admitted-sorted-copy-counted-twice.md).
+
 ## The definition
 
 Two files are the same if they have the same real path, and the later one begins with all the bytes that were read of the earlier one. Every other file is new input. [The manual](../docs/data.md#moved-edited-and-rotated-files) states this once.
@@ -75,4 +77,4 @@ The real path is the one behind all symbolic links, so a link that you point at 
 
 `--same-as` refuses the file if it cannot find the last event for certain. An edited last event looks just like a new event in the place of a removed one. If it was edited, add `--assume-same` to continue after the line that the refusal names.
 
-**Tests:** `EditedFilesTest.anotherFileIsNewInputAlthoughItsLinesHaveComeBefore` and `aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere`.
+**Tests:** `EditedFilesTest.aFewRepeatedLinesAreNewInputAndAReorderedCopyIsRefused` and `aFileThatIsRewrittenInPlaceWithTheSameFirstBytesHasGrown`.

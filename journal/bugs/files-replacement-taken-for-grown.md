@@ -8,4 +8,4 @@ Found by a model testing the running system.
 
 **Fix:** the flag is refused on a grown file that needs no flag, and the refusal names `--stream`. Without the flag, [no program can tell the two apart](../when-two-files-are-the-same.md).
 
-**Test:** `EditedFilesTest.aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere`.
+**Test:** `EditedFilesTest.aFileThatIsRewrittenInPlaceWithTheSameFirstBytesHasGrown`.

@@ -10,6 +10,7 @@ import io.tidetable.tools.export.ImportedDeadlines;
 import io.tidetable.tools.export.ImportedExpiries;
 import io.tidetable.tools.export.ImportedRecords;
 import io.tidetable.tools.export.PackedRecords;
+import io.tidetable.tools.export.StoredValues;
 import io.tidetable.tools.ingest.EventFile;
 import io.tidetable.tools.ingest.MissingFields;
 import io.tidetable.tools.input.InputOptions;
@@ -101,6 +102,9 @@ public final class ImportCommand extends OneTableCommand {
                         Set.of(),
                         remarks,
                         keyColumn == null ? "rename it in the file" : "use --column FIELD=NAME");
+            if (keyColumn != null)
+                new StoredValues(client, table, missing.unexcused(spool.source(), spool.namedFields()))
+                        .requireNoneResetBy(spool);
             if (lines.skippedDeadlines() && !restartLifetimes)
                 throw new IOException(
                         "the rows have expires_ms, but table '" + table + "' has no TTL. Nothing was sent."

@@ -35,6 +35,7 @@ import io.tidetable.wire.batch.StreamNotes;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.jobs.NamedJob;
 import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -106,8 +107,8 @@ public final class IngestCommand extends OneJobCommand {
 
     private boolean hasSent;
 
-    /** Whether the input is a pipe that may come again with more, and no flag says whether it will. */
-    private boolean isEndUnknown;
+    /** Why nothing shows whether the last line is whole, if that is so and no flag says it. */
+    private @Nullable String doubtOfEnd;
 
     @Override
     public void run(Tidetable client) throws IOException {
@@ -153,20 +154,27 @@ public final class IngestCommand extends OneJobCommand {
         if (finished) return Extent.LastLine.WHOLE;
         if (growing) return Extent.LastLine.HALF_WRITTEN;
         Optional<Writers> writers = Writers.of(file);
-        if (writers.isPresent()) return writers.get();
-        isEndUnknown = streamName != null;
-        return isEndUnknown ? Extent.LastLine.HALF_WRITTEN : Extent.LastLine.WHOLE;
+        if (writers.isPresent()) return () -> mayGrow(writers.get());
+        if (streamName == null) return Extent.LastLine.WHOLE;
+        doubtOfEnd = "a pipe does not show whether more will follow";
+        return Extent.LastLine.HALF_WRITTEN;
+    }
+
+    private boolean mayGrow(Writers writers) throws IOException {
+        if (writers.mayGrow()) return true;
+        if (writers.mayBeHidden()) doubtOfEnd = "another user or machine may still be writing the file";
+        return doubtOfEnd != null;
     }
 
     /** Refuses an input whose last line was held back, unless a later run is sure to have the rest of it. */
     private void checkHeldBack(long line) throws IOException {
         if (isUnnamedInput())
-            throw new IOException("standard input is a file that is still being written, and no later run could send"
+            throw new IOException("standard input is a file that may be unfinished, and no later run could send"
                     + " only its rest. Nothing was applied. Name the file in place of -, or add --finished.");
-        if (isEndUnknown)
+        if (doubtOfEnd != null)
             throw new IOException(
-                    "line " + line + " has no end, and a pipe does not show whether more will follow."
-                            + " Nothing was applied. Add --finished if the input is complete, or --growing to hold that line back.");
+                    "line " + line + " has no end, and " + doubtOfEnd
+                            + ". Nothing was applied. Add --finished if the input is complete, or --growing to hold that line back.");
     }
 
     /** @param named the stream, unless it is to be found by the file's path and bytes */
@@ -223,17 +231,26 @@ public final class IngestCommand extends OneJobCommand {
         boolean lists = isUnnamedInput() && events.batchEnds().size() > 1;
         if (lists) unfinished.begin(stream);
         hasSent |= !events.batchEnds().isEmpty();
-        new EventSender(client, events, acceptLate, acceptLeap).send();
+        senderOf(client, events).send();
         if (lists || (streamName != null && stream.startsWith(UnfinishedInputs.STREAM_KIND + "-")))
             unfinished.end(stream);
     }
 
     /** For an input without new events. Standard input without a name never comes again. */
     private void sendState(Tidetable client, NewEvents events, @Nullable NamedStream named) throws Overtaken {
-        var sender = new EventSender(client, events, acceptLate, acceptLeap);
+        var sender = senderOf(client, events);
         if (named == null) sender.sendStateAlone();
         else if (!isUnnamedInput() && named.note().isPresent())
             sender.sendStateTo(named.note().get());
+    }
+
+    private EventSender senderOf(Tidetable client, NewEvents events) {
+        return new EventSender(
+                client,
+                events,
+                acceptLate,
+                acceptLeap,
+                RevisedRules.holdIn(client.map().catalog()));
     }
 
     private IOException cutShort(Exception cause, @Nullable String stream) {

@@ -3,6 +3,7 @@ package io.tidetable.system.data;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -176,13 +177,15 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(sum("parted")).isEqualTo(20_100);
     }
 
-    /** A part or a reordered copy of the first file would have just the same bytes as these later batches. */
     @Test
-    void anotherFileIsNewInputAlthoughItsLinesHaveComeBefore() throws IOException {
+    void aFewRepeatedLinesAreNewInputAndAReorderedCopyIsRefused() throws IOException {
         run("ingest", file(csv("few", 1, 20))).json();
         assertThat(applied(file(csv("few", 5, 7)))).isEqualTo(3);
         String reversed = String.join("\n", rows("few", 1, 20).lines().toList().reversed());
-        assertThat(applied(file(HEADER + reversed + "\n"))).isEqualTo(20);
+        Path copy = file(HEADER + reversed + "\n");
+        assertThat(run("ingest", copy).error()).contains("in another order", "--apply-whole");
+        assertThat(sum("few")).isEqualTo(210 + 18);
+        assertThat(applied(copy, "--apply-whole")).isEqualTo(20);
         assertThat(sum("few")).isEqualTo(210 + 18 + 210);
     }
 
@@ -254,15 +257,30 @@ class EditedFilesTest extends LedgerCluster {
     }
 
     @Test
-    void aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere() throws IOException {
+    void aFileThatIsRewrittenInPlaceWithTheSameFirstBytesHasGrown() throws IOException {
         Path batch = file(csv("replaced", 1, 1));
         run("ingest", batch).json();
-        Files.delete(batch);
         Files.writeString(batch, csv("replaced", 1, 2));
         assertThat(run("ingest", batch, "--apply-whole").error()).contains("skip its first 1 events", "--stream");
         assertThat(sum("replaced")).isOne();
         assertThat(applied(batch)).isOne();
         assertThat(applied(batch, "--stream", "replaced")).isEqualTo(2);
+    }
+
+    @Test
+    void aFileThatReplacesAnotherAndBeginsWithItIsRefusedUntilTheUserDecides() throws IOException {
+        Path batch = file(csv("swapped", 1, 1));
+        String stream = streamOf(run("ingest", batch));
+        for (int last = 1; last <= 2; last++) {
+            Files.move(file(csv("swapped", 1, last)), batch, REPLACE_EXISTING);
+            assertThat(run("ingest", batch).error()).contains("has replaced", "--same-as " + stream, "--apply-whole");
+            assertThat(applied(batch, "--same-as", stream)).isEqualTo(last - 1);
+            assertThat(applied(batch)).isZero();
+        }
+        Files.move(file(csv("swapped", 1, 2)), batch, REPLACE_EXISTING);
+        assertThat(List.of(applied(batch, "--apply-whole"), applied(batch, "--apply-whole"), applied(batch)))
+                .containsExactly(2, 0, 0);
+        assertThat(sum("swapped")).isEqualTo(6);
     }
 
     @Test

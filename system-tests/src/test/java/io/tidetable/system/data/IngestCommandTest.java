@@ -98,6 +98,36 @@ class IngestCommandTest extends LedgerCluster {
     }
 
     @Test
+    void anImportThatLacksAFieldIsRefusedIfAStoredRowHasAValueThere() throws IOException {
+        Path notes = file("id,note\nlacks-new,a\nlacks-old,b\n");
+        run("import", "totals", notes, "--key", "id").json();
+        run("import", "totals", notes, "--key", "id").json();
+        run("update", "totals", "lacks-old", "--set", "sum=5").json();
+        Path flat = file("{\"id\": \"lacks-old\", \"note\": \"c\"}\n");
+        String refusal = "";
+        for (Path file : List.of(notes, flat)) {
+            refusal = run("import", "totals", file, "--key", "id").error();
+            assertThat(refusal).contains("lacks-old would lose its sum", "Nothing was sent");
+        }
+        assertThat(row("lacks-old").get("sum").asLong()).isEqualTo(5);
+        run("import", "totals", flat, "--key", "id", "--missing", refusal.replaceAll("(?s).*--missing (\\S+).*", "$1"))
+                .json();
+        assertThat(row("lacks-old").get("sum").asLong()).isZero();
+    }
+
+    @Test
+    void aColumnThatAnOptionNamesLooselyIsNotTakenFromItsOwnField() throws IOException {
+        run("import", "totals", file("Note,Sum\nloose-di,3\n"), "--key", "Note").json();
+        assertThat(row("loose-di").get("note").asString()).isEqualTo("loose-di");
+        run("import", "totals", file("Note,note\nloose-ed,own\n"), "--key", "Note")
+                .json();
+        assertThat(row("loose-ed").get("note").asString()).isEqualTo("own");
+        assertThat(run("import", "totals", file("id,Sum\nloose-flo,3\n"), "--key", "id", "--column", "note=Sum")
+                        .error())
+                .contains("two fields would be read from");
+    }
+
+    @Test
     void rowsComeInFromCsvOrFlatJsonAndGoOutAsParquet() throws IOException {
         Path csv = Files.writeString(folder.resolve("rows.csv"), "\uFEFFUser ID;Sum;note\r\ncsv-ann;5;\"a;b\"\r\n");
         assertThat(run("import", "totals", csv).error()).contains("--key COLUMN");

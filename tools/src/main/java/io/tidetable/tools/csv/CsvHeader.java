@@ -98,6 +98,10 @@ public record CsvHeader(int line, char separator, List<String> names, int[] fiel
                 .toList();
     }
 
+    public boolean hasColumnFor(int field) {
+        return columnsOf(field) > 0;
+    }
+
     long known() {
         return Arrays.stream(fields).filter(field -> field >= 0).count();
     }

@@ -75,7 +75,7 @@ public final class EventFile {
             spool.fillFromKey(source.field(field.name()));
         }
         Schema names = asNamedInFile(source, all);
-        options.read(file, input -> read(input, names, spool, remarks, LineListener.NONE));
+        options.read(file, input -> read(input, names, Optional.of(keyColumn), spool, remarks, LineListener.NONE));
     }
 
     /** @param hashed the lengths of the starts that the fingerprint is to have */
@@ -88,12 +88,13 @@ public final class EventFile {
                 file.file(),
                 hashed,
                 file.extent(),
-                input -> firstLine.append(read(input, names, spool, remarks, listener)));
+                input -> firstLine.append(read(input, names, Optional.empty(), spool, remarks, listener)));
         return new Content(fingerprint, firstLine.toString());
     }
 
     /** Returns the first line that may be an event. */
-    private String read(Input input, Schema names, Spool spool, Remarks remarks, LineListener listener)
+    private String read(
+            Input input, Schema names, Optional<String> keyColumn, Spool spool, Remarks remarks, LineListener listener)
             throws IOException {
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
@@ -101,6 +102,7 @@ public final class EventFile {
         Optional<CsvHeader> header =
                 startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
         if (header.isPresent()) {
+            settleSharedColumns(header.get(), names, keyColumn, spool);
             // The rows that a stream has may be older than a key that a deploy has added.
             header.get().check(remarks.judgesAll() ? names : names.withoutRules(0, 0));
             new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), listener).read(input);
@@ -110,6 +112,25 @@ public final class EventFile {
             new JsonLinesReader(events, spool, remarks, listener).read(input);
         else throw unknownFormat(names);
         return firstLine(start, header);
+    }
+
+    /** CSV names match loosely, so a column that an option gives to one field may be the only one that names another. */
+    private void settleSharedColumns(CsvHeader header, Schema names, Optional<String> keyColumn, Spool spool) {
+        List<String> taken = columns.values().stream()
+                .filter(column -> header.hasColumnFor(names.field(column)))
+                .map(ColumnNames::folded)
+                .toList();
+        for (int field = keyColumn.isPresent() ? 1 : 0; field < names.fields().size(); field++) {
+            String name = names.fields().get(field).name();
+            if (header.hasColumnFor(field) || names.dropped().names().contains(name)) continue;
+            String folded = ColumnNames.folded(name);
+            if (keyColumn.map(ColumnNames::folded).filter(folded::equals).isPresent()) spool.fillFromKey(field);
+            else if (taken.contains(folded)) throw twoFieldsFrom(name);
+        }
+    }
+
+    private static IllegalArgumentException twoFieldsFrom(String column) {
+        return new IllegalArgumentException("--column: two fields would be read from '" + column + "'");
     }
 
     Fingerprint fingerprint(EventInput file, NavigableSet<Long> hashed) throws IOException {
@@ -156,8 +177,7 @@ public final class EventFile {
         columns.forEach((name, column) -> rename(fields, source.field(name), column));
         List<String> names = fields.stream().map(Catalog.Field::name).toList();
         for (String column : columns.values())
-            if (names.indexOf(column) != names.lastIndexOf(column))
-                throw new IllegalArgumentException("--column: two fields would be read from '" + column + "'");
+            if (names.indexOf(column) != names.lastIndexOf(column)) throw twoFieldsFrom(column);
         return new Schema(source.name(), source.number(), fields, source.firstWidth()).with(source.dropped());
     }
 }

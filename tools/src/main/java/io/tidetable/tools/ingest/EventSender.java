@@ -7,6 +7,7 @@ import io.tidetable.client.OverlapException;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.tools.ingest.stream.LinePlace;
 import io.tidetable.tools.input.Spool;
 import io.tidetable.tools.input.StreamWriter;
@@ -21,8 +22,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Sends an input's new events, each batch with the state that holds after it. */
-public record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, boolean acceptsLeap) {
+/**
+ * Sends an input's new events, each batch with the state that holds after it.
+ *
+ * @param isFinalized whether the cluster can no longer go back to 0.9.0
+ */
+public record EventSender(
+        Tidetable client, NewEvents events, boolean acceptsLate, boolean acceptsLeap, boolean isFinalized) {
     /**
      * More than any run has events. A producer's batch that reached across the end of these offsets would be trimmed to fit,
      * so another run that started at the same offset would lose its first events.
@@ -69,14 +75,18 @@ public record EventSender(Tidetable client, NewEvents events, boolean acceptsLat
     public void sendStateAlone() throws Overtaken {
         Start start = events.start();
         long to = start.offset() + OFFSETS_OF_A_STATE;
-        sendState(start.stream(), start.offset(), to, events.stateAt(to, start.after()));
+        sendState(start.stream(), start.offset(), to, stateAt(to, start.after()));
     }
 
     /** The same for a {@link NamedStream}, whose own offset must count events. */
     public void sendStateTo(Reply.StreamOffset note) throws Overtaken {
         Start start = events.start();
-        sendState(
-                note.stream(), note.nextOffset(), note.nextOffset() + 1, events.stateAt(start.offset(), start.after()));
+        sendState(note.stream(), note.nextOffset(), note.nextOffset() + 1, stateAt(start.offset(), start.after()));
+    }
+
+    private StreamState stateAt(long offset, LinePlace last) {
+        FileState state = events.stateAt(offset, last);
+        return (isFinalized ? state : state.beforeV9()).encode();
     }
 
     private void sendState(String stream, long from, long to, StreamState state) throws Overtaken {
@@ -111,7 +121,7 @@ public record EventSender(Tidetable client, NewEvents events, boolean acceptsLat
                     if (offset.incrementAndGet() != events.offsetAfter(ends.getFirst())) return;
                     // A leap at the end of any batch but the last is settled by the next batch.
                     writer.accept(acceptsLate, acceptsLeap || ends.size() > 1);
-                    writer.send(events.stateAt(offset.get(), ends.removeFirst()));
+                    writer.send(stateAt(offset.get(), ends.removeFirst()));
                 });
                 writer.finish();
             }

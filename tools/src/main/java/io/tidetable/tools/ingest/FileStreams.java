@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A file that begins with the bytes of the last file at its path goes on with that file's stream, unless that has moved.
- *       The path is the real one, behind all links. A pipe without a path is refused instead.
+ *       The path is the real one, behind all links. A pipe without a path is refused instead, and so is a file that has
+ *       replaced the stream's, unless one of the two flags decides.
  *   <li>With {@code --same-as}, the file goes on with that stream.
  *   <li>A file that begins with the whole of one that an earlier release took goes on with that file's stream.
  *   <li>Without {@code --apply-whole}, a file is refused if it has a stream's first event, or has a stream's path and holds
@@ -73,7 +74,7 @@ public final class FileStreams {
         var askedByPath = FileIndex.ofPath(client, source, path);
         link = FilePath.of(input.name());
         var askedByLink = Optional.of(link)
-                .filter(name -> !name.equals(path) && !path.isPipe())
+                .filter(name -> name.hash() != path.hash() && !path.isPipe())
                 .map(name -> FileIndex.ofPath(client, source, name));
         opening = Opening.of(input, source);
         var askedByFirstEvent = opening.hashes().stream()
@@ -99,7 +100,8 @@ public final class FileStreams {
         for (Survey survey : surveys) {
             if (!hasPath(survey) || !survey.isSameFile()) continue;
             if (path.isPipe() && !survey.stream.equals(sameAs)) throw repeatedPipe(survey.stream);
-            return new Found(survey.start(), false, "");
+            if (!hasReplaced(survey)) return new Found(survey.start(), false, "");
+            if (sameAs == null && !applyWhole) throw replaced(survey.stream);
         }
         if (opening.hashes().isEmpty()) return new Found(Start.ofNew(ownPrefix() + 0), false, "");
         if (sameAs != null) return sameAs(sameAs, trust);
@@ -260,6 +262,12 @@ public final class FileStreams {
                 + " file are new, use --apply-whole."));
     }
 
+    private static IOException replaced(String stream) {
+        return new IOException(Printable.printable("this file has replaced one that another run has taken, and begins"
+                + " with all of its bytes. Nothing was applied. If it is a copy of that file, grown or not, use --same-as "
+                + stream + " or, if all events of this file are new, use --apply-whole."));
+    }
+
     private static IOException repeatedPipe(String stream) {
         return new IOException(Printable.printable("another run has taken just these bytes, and a pipe does not show"
                 + " whether they come from the same file. Nothing was applied. If they do, use --same-as " + stream
@@ -273,6 +281,12 @@ public final class FileStreams {
     /** Once a stream has moved away, a longer file at its old path may be the next one of a rotated log. */
     private boolean hasPath(Survey survey) {
         return byPath.isNewest(survey.stream) && (survey.state.path().hash() == path.hash() || !survey.isLonger());
+    }
+
+    /** A stream that has moved away remembers only the file at its new path. */
+    private boolean hasReplaced(Survey survey) {
+        FilePath known = survey.state.path();
+        return survey.state.hasEvents() && known.hash() == path.hash() && path.isOtherFileThan(known);
     }
 
     /** Whether the stream remembers the link's own path, as those of releases up to 0.8.0 do, and no other. */

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds lines that a stream has already taken among an input's new lines: the whole of another stream's file, or a part of any
+ * Finds lines that a stream has already taken among an input's new lines: the whole of another stream's file in any order, or a part of any
  * file. A file whose events all have one text is not looked for, since nothing tells it from an event that merely repeats.
  */
 final class HeldFiles {
@@ -59,7 +59,23 @@ final class HeldFiles {
                         .filter(file -> starting.contains(file.state.firstEvent()))
                         .toList())
                 .or(() -> part(files))
-                .or(this::ownPart);
+                .or(this::ownPart)
+                .or(() -> reordered(files));
+    }
+
+    private Optional<Held> reordered(List<Survey> files) {
+        long count = records.size() - firstNew + 1;
+        long sum = records.sumFrom(firstNew);
+        return files.stream()
+                .filter(file -> {
+                    TakenRecords taken = file.state.taken();
+                    return taken.records() == count && taken.equalToLast() < count && taken.sum() == sum;
+                })
+                .findFirst()
+                .map(file -> new Held(
+                        file.stream,
+                        "all " + file.state.last().events() + " events of "
+                                + file.state.path().text() + ", which another run has taken, in another order"));
     }
 
     private Optional<Held> part(List<Survey> files) {

@@ -28,12 +28,21 @@ public final class MissingFields {
             names = "--missing",
             paramLabel = "FIELD",
             split = ",",
-            description = "A field that the input lacks on purpose, although the input has names that are no fields.")
+            description = "A field that the input lacks on purpose, and that is to have its default.")
     private List<String> onPurpose = new ArrayList<>();
 
     /** The source, without its rule against events that lack one of these fields and have a dropped one. */
     public Schema excusedIn(Schema source) {
         return source.excusing(onPurpose::contains);
+    }
+
+    /** The fields that no record has, unless the user has said so. */
+    public List<String> unexcused(Schema schema, BitSet named) {
+        return IntStream.range(0, schema.fields().size())
+                .filter(field -> !schema.underAnyName(field, named::get))
+                .mapToObj(field -> schema.fields().get(field).name())
+                .filter(field -> !onPurpose.contains(field))
+                .toList();
     }
 
     /**
@@ -49,11 +58,8 @@ public final class MissingFields {
                 .filter(name -> !declared.ignores(name))
                 .toList();
         List<String> spellings = unknown.stream().map(FieldNames::letters).toList();
-        List<String> missing = IntStream.range(0, schema.fields().size())
-                .filter(field -> !schema.underAnyName(field, named::get))
-                .mapToObj(field -> schema.fields().get(field).name())
+        List<String> missing = unexcused(schema, named).stream()
                 .filter(field -> !dropped.contains(field)
-                        && !onPurpose.contains(field)
                         && (!declared.optional().contains(field) || spellings.contains(FieldNames.letters(field))))
                 .toList();
         if (missing.isEmpty() || unknown.isEmpty()) return;

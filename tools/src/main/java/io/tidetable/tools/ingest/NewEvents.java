@@ -9,7 +9,6 @@ import io.tidetable.tools.input.Fingerprint;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
-import io.tidetable.wire.batch.StreamState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -79,21 +78,20 @@ public record NewEvents(
         return start.offset() + event.events() - start.after().events();
     }
 
-    StreamState stateAt(long offset, LinePlace last) {
+    FileState stateAt(long offset, LinePlace last) {
         byte[] named = fields.get(0, FileState.MAX_FIELDS).toByteArray();
         TakenRecords taken = takenByLine.getOrDefault(last.line(), TakenRecords.UNKNOWN);
         return new FileState(
-                        offset,
-                        input.path(),
-                        firstEvent,
-                        last,
-                        print.bytes(),
-                        print.whole(),
-                        named,
-                        taken,
-                        skipsBelow(last),
-                        passages.upTo(taken.records()))
-                .encode();
+                offset,
+                input.path(),
+                firstEvent,
+                last,
+                print.bytes(),
+                print.whole(),
+                named,
+                taken,
+                skipsBelow(last),
+                passages.upTo(taken.records()));
     }
 
     /** Only the run's last state covers the lines below its event. */

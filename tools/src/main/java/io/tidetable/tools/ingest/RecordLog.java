@@ -44,16 +44,30 @@ record RecordLog(MemorySegment entries) {
         return RunHash.ofEnd(word(last, 2), word(last - count, 2), count);
     }
 
+    /** The {@link TakenRecords#sum} of the records from that one to the last. */
+    long sumFrom(long first) {
+        return LongStream.rangeClosed(first, size()).map(this::term).sum();
+    }
+
+    /** A line's hash is nearly linear in its last character, so plain sums would agree for lines that swap theirs. Streams remember the sum, so this never changes. */
+    private long term(long record) {
+        long mixed = hash(record);
+        for (int round = 0; round < 2; round++) mixed = (mixed ^ (mixed >>> 32)) * 0x9E3779B97F4A7C15L;
+        return mixed ^ (mixed >>> 32);
+    }
+
     /** The records from the first to each of those places, by the place's line. */
     Map<Long, TakenRecords> upTo(List<LinePlace> places) {
         Set<Long> lines = places.stream().map(LinePlace::line).collect(Collectors.toSet());
         Map<Long, Long> counts = new HashMap<>();
         places.forEach(place -> counts.put(place.hash(), 0L));
         Map<Long, TakenRecords> taken = new HashMap<>();
+        long sum = 0;
         for (long record = 1; record <= size(); record++) {
+            sum += term(record);
             Long equal = counts.computeIfPresent(hash(record), (_, count) -> count + 1);
             if (equal != null && lines.contains(line(record)))
-                taken.put(line(record), new TakenRecords(record, hashOfRun(record, record), equal));
+                taken.put(line(record), new TakenRecords(record, hashOfRun(record, record), equal, sum));
         }
         return taken;
     }

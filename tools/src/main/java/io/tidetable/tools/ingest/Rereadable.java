@@ -32,7 +32,8 @@ public record Rereadable(String file, FilePath path, boolean isCopy, boolean can
                         .isOther();
         Optional<String> real = standard ? Optional.empty() : realPath(Path.of(name));
         String file = real.orElse(name);
-        if (!needed || (!pipe && real.isPresent())) return new Rereadable(file, FilePath.of(file), false, !pipe);
+        if (!pipe && real.isPresent()) return new Rereadable(file, FilePath.ofRegular(Path.of(file)), false, true);
+        if (!needed) return new Rereadable(file, FilePath.of(file), false, !pipe);
 
         Path copy = Files.createTempFile("tidetable-", ".input");
         copy.toFile().deleteOnExit();

@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Tells whether a regular file is still being written. Linux lists the open files of the processes that this user may inspect. Any other
@@ -24,6 +26,9 @@ public record Writers(Path file, BasicFileAttributes opened) implements Extent.L
 
     private static final Path STANDARD_INPUT = Path.of("/dev/stdin");
     private static final Path PROCESSES = Path.of("/proc");
+    private static final Set<String> SHARED_DISKS =
+            Set.of("nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "gpfs", "fuse.glusterfs", "fuse.sshfs");
+    private static final int ROOT = 0;
     private static final String FLAGS = "flags:";
     private static final int ACCESS_MODE = 3;
     private static final int READ_ONLY = 0;
@@ -46,6 +51,30 @@ public record Writers(Path file, BasicFileAttributes opened) implements Extent.L
             return now.size() != opened.size() || !now.lastModifiedTime().equals(opened.lastModifiedTime());
         } catch (NoSuchFileException _) {
             return true;
+        }
+    }
+
+    /** Whether another user or machine may hold the file open, which {@link #mayGrow} cannot see. */
+    public boolean mayBeHidden() throws IOException {
+        if (!Files.isDirectory(PROCESSES)) return false;
+        return areHiddenFrom(ownerOf(PROCESSES.resolve("self"))) || isOnSharedDisk();
+    }
+
+    boolean areHiddenFrom(int user) throws IOException {
+        return user != ROOT
+                && (ownerOf(file) != user
+                        || Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_WRITE));
+    }
+
+    private static int ownerOf(Path path) throws IOException {
+        return (int) Files.getAttribute(path, "unix:uid");
+    }
+
+    private boolean isOnSharedDisk() {
+        try {
+            return SHARED_DISKS.contains(Files.getFileStore(file).type());
+        } catch (IOException unlistedMount) {
+            return false;
         }
     }
 

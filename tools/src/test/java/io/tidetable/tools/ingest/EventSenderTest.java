@@ -106,7 +106,8 @@ class EventSenderTest {
                                     Map.of(),
                                     new Passages(new RecordLog(MemorySegment.NULL), Passages.RECORDS, Set.of())),
                             false,
-                            false)
+                            false,
+                            true)
                     .send();
         }
     }

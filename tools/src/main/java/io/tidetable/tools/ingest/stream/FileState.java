@@ -57,9 +57,24 @@ public record FileState(
         return hasEvents() && !taken.areKnown();
     }
 
+    /** As 0.9.0 reads it, to which a cluster may go back until its upgrade is finalized. */
+    public FileState beforeV9() {
+        return new FileState(
+                offset,
+                path.withoutFile(),
+                firstEvent,
+                last,
+                bytes,
+                sha256,
+                fields,
+                taken.withoutSum(),
+                skips,
+                passages);
+    }
+
     /** Leaves out the last passages if a long path has taken their room. */
     public StreamState encode() {
-        byte[] state = CODEC.encode(this);
+        byte[] state = CODEC.encode(Format.V9, this);
         if (state.length <= StreamState.MAX_BYTES) return new StreamState(state);
         List<Passage> fewer = passages.subList(0, passages.size() - 1);
         return new FileState(offset, path, firstEvent, last, bytes, sha256, fields, taken, skips, fewer).encode();
