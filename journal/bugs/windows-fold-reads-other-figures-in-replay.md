@@ -10,7 +10,9 @@ Found by a model trying the product as a new user.
 
 Refusing every fold in event time beside a window would have been simpler. It was rejected because it breaks jobs that never read the field.
 
-**Cost.** One test of a field for null in each read of a row's integer. A running job with such a read makes dead letters once the upgrade is finalized, unless it is deployed with `allowingLaterWrites()` first.
+**Cost.** One test of a field for null in each read of a row's integer.
+
+**Running jobs.** At first the rule held for every stage once the upgrade was finalized. An independent check showed that a working job of 0.9.0 then made a dead letter of each record, with no warning and no way back. So the catalog lists the guarded stages, and a stage that has run unguarded beside a window stays so. Such a stage keeps the fault until its author moves the rule.
 
 **Elsewhere.** The refusal of a look-up now names the window, and no longer advises what the job does already.
 

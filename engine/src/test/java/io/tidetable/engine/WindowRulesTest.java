@@ -302,6 +302,22 @@ class WindowRulesTest {
     }
 
     @Test
+    void butAStageThatHasReadItSinceBeforeTheUpgradeGoesOn() {
+        Job reading = job(true, (keyed, rows, _) -> {
+            List<IntegerField> fields =
+                    List.of(keyed.window("recent", rows, MINUTE).count("n"));
+            keyed.fold("judge", rows, (_, row, _) -> row.get(fields.getFirst()));
+        });
+        try (Rig rig = nextDay(reading, 1, 1)) {
+            rig.catalog = RevisedRules.under(Format.V9, RevisedRules.under(Format.V8, rig.catalog));
+            rig.deploy(reading);
+            play(rig, "k", NOON);
+            play(rig, "clock", NOON + 5000);
+            assertThat(causes(rig)).isEmpty();
+        }
+    }
+
+    @Test
     void aCopyIsFilledAlikeInWhicheverOrderItsFieldsAreDeclared() {
         List<String> names = List.of("score", "age", "strikes");
         try (Rig rig = new Rig(job -> names.forEach(job.copyOf("theirs", "viewers")::integer), 1, 1);

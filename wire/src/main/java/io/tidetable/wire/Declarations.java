@@ -35,6 +35,7 @@ import java.util.TreeSet;
  * @param windowFields by table: the fields that a window of any job has written
  * @param revisedRules whether the built-in folds follow the {@link io.tidetable.wire.upgrade.RevisedRules}
  * @param awaitedClocks by table in event time. Only the revised rules record them.
+ * @param guardedStages the stages in event time that may not read their table's windows. Only the revised rules record them.
  */
 public record Declarations(
         List<String> order,
@@ -53,7 +54,8 @@ public record Declarations(
         @Since(Format.V8) Map<String, List<WindowField>> windowFields,
         @Since(Format.V8) Derivations derivations,
         @Since(Format.V9) boolean revisedRules,
-        @Since(Format.V9) Map<String, List<AwaitedClock>> awaitedClocks) {
+        @Since(Format.V9) Map<String, List<AwaitedClock>> awaitedClocks,
+        @Since(Format.V9) List<String> guardedStages) {
     public static final Declarations NONE = new Declarations(
             List.of(),
             0,
@@ -71,13 +73,15 @@ public record Declarations(
             Map.of(),
             Derivations.NONE,
             false,
-            Map.of());
+            Map.of(),
+            List.of());
 
     /** A backup has these as JSON, and one of an earlier release lacks these members. */
     public Declarations {
         sourceNames = Objects.requireNonNullElse(sourceNames, Map.of());
         joinTables = Objects.requireNonNullElse(joinTables, List.of());
         windowFields = Objects.requireNonNullElse(windowFields, Map.of());
+        guardedStages = Objects.requireNonNullElse(guardedStages, List.of());
         awaitedClocks = Objects.requireNonNullElse(awaitedClocks, Map.of());
         derivations = Objects.requireNonNullElse(derivations, Derivations.NONE);
     }
@@ -90,6 +94,7 @@ public record Declarations(
         public Derivations derivations;
         public boolean everyCallWrites;
         public boolean revisedRules;
+        public List<String> guardedStages;
         public final Map<String, Integer> firstWidths;
         public final Map<String, List<String>> everDropped;
         public final Map<String, List<String>> undeclared;
@@ -108,6 +113,7 @@ public record Declarations(
             derivations = from.derivations;
             everyCallWrites = from.everyCallWrites;
             revisedRules = from.revisedRules;
+            guardedStages = from.guardedStages;
             sharedRoundsFrom = from.sharedRoundsFrom;
             firstWidths = new TreeMap<>(from.firstWidths);
             everDropped = new TreeMap<>(from.everDropped);
@@ -140,7 +146,8 @@ public record Declarations(
                     windowFields,
                     derivations,
                     revisedRules,
-                    awaitedClocks);
+                    awaitedClocks,
+                    guardedStages);
         }
     }
 }

@@ -51,6 +51,7 @@ public final class DeclaredOrder {
                             draft.order = order;
                             draft.everyCallWrites = true;
                             draft.revisedRules = previous == null || RevisedRules.holdIn(previous);
+                            if (draft.revisedRules) draft.guardedStages = WindowReads.guardedStages(job, previous);
                         }),
                         previous),
                 previous);

@@ -263,7 +263,7 @@ public final class Planner {
                 input,
                 input.slot(input.ids().position(stage.key())),
                 stage.merge(),
-                revised ? WindowReads.guarded(stage, job) : stage.fold(),
+                WindowReads.guarded(stage, job, catalog),
                 shape(stage.output().schema),
                 steps(stage.output()),
                 Catalogs.retrySource(stage, catalog));

@@ -4,7 +4,6 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Duty;
 import io.tidetable.wire.codec.MalformedException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -20,33 +19,38 @@ import org.jspecify.annotations.Nullable;
 final class WindowReads {
     private WindowReads() {}
 
-    /** A stage that the running job has beside that field is not refused, so that the job can still be restored or paused. */
     static void check(Definition job, @Nullable Catalog previous) {
         for (DeclaredStage stage : job.stages) {
-            List<DeclaredWindow> windows = hiddenFrom(stage, job);
-            if (windows.isEmpty()) continue;
+            if (!isGuarded(stage, job, previous)) continue;
             DeclaredTimer timer = timerOf(stage, job);
-            Duty duty = timer == null
-                    ? Duty.stage(stage.table().name, stage.name())
-                    : new Duty(Duty.Kind.TIMER, timer.name());
             for (IntegerField field : capturedBy(timer == null || timer.ownFold == null ? stage.fold() : timer.ownFold))
-                for (DeclaredWindow window : windows)
-                    if (window.handles.contains(field) && !ranBeside(duty, stage.table().name, field, previous))
+                for (DeclaredWindow window : hiddenFrom(stage, job))
+                    if (window.handles.contains(field))
                         throw new IllegalArgumentException(problem(stage, window, field));
         }
     }
 
-    private static boolean ranBeside(Duty duty, String table, IntegerField field, @Nullable Catalog previous) {
-        return previous != null
-                && previous.duties().contains(duty)
-                && previous.windowFields(table).stream()
-                        .anyMatch(known -> known.name().equals(field.name()));
+    static List<String> guardedStages(Definition job, @Nullable Catalog previous) {
+        return job.stages.stream()
+                .filter(stage -> isGuarded(stage, job, previous))
+                .map(DeclaredStage::name)
+                .sorted()
+                .toList();
+    }
+
+    /** A stage that has run unguarded beside a window, as under 0.9.0, stays so. Otherwise an upgrade would fail all its records. */
+    private static boolean isGuarded(DeclaredStage stage, Definition job, @Nullable Catalog previous) {
+        if (hiddenFrom(stage, job).isEmpty()) return false;
+        return previous == null
+                || previous.declarations().guardedStages().contains(stage.name())
+                || previous.windowFields(stage.table().name).isEmpty()
+                || !new DeclaredOrder(previous).mayHave(stage);
     }
 
     /** The stage's fold, made to throw at such a read. */
-    static KeyedFlow.Fold guarded(DeclaredStage stage, Definition job) {
+    static KeyedFlow.Fold guarded(DeclaredStage stage, Definition job, Catalog catalog) {
         List<DeclaredWindow> windows = hiddenFrom(stage, job);
-        if (windows.isEmpty()) return stage.fold();
+        if (!catalog.declarations().guardedStages().contains(stage.name())) return stage.fold();
         Consumer<IntegerField> check = field -> {
             for (DeclaredWindow window : windows)
                 if (window.handles.contains(field)) throw new MalformedException(problem(stage, window, field));

@@ -2,6 +2,7 @@ package io.tidetable.wire.upgrade;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.codec.Format;
+import java.util.List;
 
 /**
  * 0.10.0 has changed what some built-in folds write, and in which order. A job version that 0.9.0's nodes ran, or may still have to
@@ -22,7 +23,9 @@ public final class RevisedRules {
     public static Catalog under(Format active, Catalog catalog) {
         return catalog.declaring(draft -> {
             draft.revisedRules = areAllowed(active);
-            if (!draft.revisedRules) draft.awaitedClocks.clear();
+            if (draft.revisedRules) return;
+            draft.awaitedClocks.clear();
+            draft.guardedStages = List.of();
         });
     }
 

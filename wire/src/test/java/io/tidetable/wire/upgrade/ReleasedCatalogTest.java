@@ -60,7 +60,8 @@ class ReleasedCatalogTest {
                         Map.of(),
                         Derivations.NONE,
                         false,
-                        Map.of()));
+                        Map.of(),
+                        List.of()));
         var timers = new TimerDates(TimerDates.Kind.NAMED, Map.of("t.due", 10L), 0, 13, new TimerDates.Gap(11, 12));
         assertThat(catalog.times()).isEqualTo(new DeployTimes(timers, Map.of("t", 14L), Map.of("output:o", 15L), 9000));
     }
