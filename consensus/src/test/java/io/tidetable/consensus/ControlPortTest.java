@@ -108,8 +108,8 @@ final class ControlPortTest {
                     new byte[] {0x54, 1},
                     "0.8.0 or later",
                     new byte[] {0x54, 2, 3, 0x20},
-                    "0.11.0 or later",
-                    new byte[] {0x54, 2, 4, 0x4c, 3, (byte) 0xe8});
+                    "0.12.0 or later",
+                    new byte[] {0x54, 2, 4, (byte) 0xb0, 4, 0x4c});
             for (var frame : frames.entrySet()) {
                 try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
                     socket.getOutputStream().write(frame.getValue());
