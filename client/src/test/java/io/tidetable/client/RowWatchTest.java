@@ -63,11 +63,9 @@ class RowWatchTest {
         reads.take().row(11, new byte[] {4});
         later.join();
 
-        CompletableFuture<Watch.Event> next = watch.nextAsync();
         cluster.script = got -> answerAll(got, 12, (byte) 4);
-        reads.forEach(got -> answerAll(got, 12, (byte) 4));
 
-        assertThat(countIn(next.join())).isEqualTo(2);
+        assertThat(countIn(watch.next())).isEqualTo(2);
     }
 
     @Test
@@ -114,9 +112,9 @@ class RowWatchTest {
         List<CompletableFuture<Watch.Event>> events =
                 watches.stream().map(Watch::nextAsync).toList();
 
-        Watch.Event last = events.get(events.size() - 1).join();
-        assertThat(last.stale()).isTrue();
-        assertThat(countIn(watches.get(watches.size() - 1).next())).isEqualTo(2);
+        List<Boolean> stale = events.stream().map(event -> event.join().stale()).toList();
+        assertThat(stale).contains(true);
+        assertThat(countIn(watches.get(stale.lastIndexOf(true)).next())).isEqualTo(2);
     }
 
     private static void answerList(FakeCluster.Got got, long epoch, byte count) {

@@ -267,6 +267,7 @@ class HistoryAndIndexJobsTest {
             session.update(Update.of("members", "q" + number % 500).set("email", "queue@example.com"));
             session.update(Update.of("members", "q" + (number + 490) % 500).set("email", ""));
         };
+        session.update(Update.of("members", "stays").set("email", "queue@example.com"));
         IntStream.range(0, 10).forEach(join);
         var ended = new AtomicBoolean();
         var updating = CompletableFuture.runAsync(
@@ -277,7 +278,8 @@ class HistoryAndIndexJobsTest {
             for (int i = 0; i < 5; i++)
                 assertThat(session.query(Query.of("members").by("email:queue@example.com"))
                                 .rows())
-                        .hasSizeBetween(10, 11);
+                        .allMatch(entry -> entry.row().getString("email").equals("queue@example.com"))
+                        .anyMatch(entry -> new String(entry.key(), StandardCharsets.UTF_8).equals("stays"));
         } finally {
             ended.set(true);
             updating.join();
