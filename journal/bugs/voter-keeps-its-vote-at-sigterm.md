@@ -10,6 +10,10 @@ Found by [a model's check under faults](../third-checks-of-0.9.md#the-find).
 
 **Limit.** With fewer than five other nodes, nobody can take the vote. The node then ends once its copies have moved, and counts as lost. Waiting would make every stop in a cluster of five fail.
 
+**Later.** A model testing this fix stopped three voters of seven nodes. Only four nodes stayed, so no vote moved, and all three exited with 0 and ended the quorum. A voter now has not handed over unless three voters stay, so such nodes exit with 1 at their limit. The two free nodes still do not take the votes.
+
+The first fix also took the controller out of the candidates at once. It could then lose its vote, and with it the lead, before it had passed the lead on between two epochs. `RollingRestartTest` showed a stale read. A controller that hands over now stays a candidate while it leads.
+
 **Cost.** A vote moves after about 4 s, which is mostly within the 5 s for which a stopping node serves anyway.
 
 **Tests.** `DrainedVoterTest`, and `NodeNeedsTest.aVoterThatStopsForGoodWaitsOnlyIfAnotherNodeCanTakeItsVote`.

@@ -76,6 +76,12 @@ class NodeNeedsTest {
         assertThat(NodeNeeds.holdsUpStop(stoppingVoterBeside(4), "n1", false)).isFalse();
     }
 
+    @Test
+    void aVoterThatTheQuorumNeedsHasNotHandedOver() {
+        assertThat(NodeNeeds.holdsUpStop(stoppingVoterBeside(2), "n1", false)).isTrue();
+        assertThat(NodeNeeds.holdsUpStop(stoppingVoterBeside(3), "n1", false)).isFalse();
+    }
+
     private static Status stoppingVoterBeside(int others) {
         List<NodeStatus> nodes =
                 new ArrayList<>(Collections.nCopies(others, BASE.nodes().getFirst()));

@@ -74,8 +74,15 @@ public final class Nodes {
      * So is one that stops and may not return.
      */
     public List<VoterCandidates.Candidate> voterCandidates() {
+        return voterCandidates("");
+    }
+
+    /** @param controller keeps its vote through a handover until it has passed the lead on between two epochs */
+    public List<VoterCandidates.Candidate> voterCandidates(String controller) {
         List<Member> lasting = members.values().stream()
-                .filter(member -> !member.draining() || restarts(member.peer()))
+                .filter(member -> !member.draining()
+                        || restarts(member.peer())
+                        || (stopping(controller) && member.name().equals(controller)))
                 .toList();
         Collection<Member> eligible = lasting.size() >= ControlLog.VOTERS ? lasting : members.values();
         long staying =

@@ -29,22 +29,22 @@ public final class NodeNeeds {
 
     /**
      * Whether a node that is about to stop must still wait: for its copies, or until another node has its vote, if one is free.
-     * A status without a controller cannot say.
+     * A vote that the quorum needs is never given up. A status without a controller cannot say.
      *
      * @param returning whether it comes back with its disk, and so keeps its vote
      */
     public static boolean holdsUpStop(Status status, String node, boolean returning) {
+        List<NodeStatus> staying = status.nodes().stream()
+                .filter(each -> isInUse(each) && !isLeaving(each))
+                .toList();
         // A controller of release 0.9 leaves the vote where it is.
-        boolean voteMoves = !returning
-                && status.release().equals(Release.CURRENT)
-                && status.nodes().stream()
-                                .filter(each -> isInUse(each) && !isLeaving(each))
-                                .count()
-                        >= VOTERS;
+        boolean voteMoves = status.release().equals(Release.CURRENT) && staying.size() >= VOTERS;
+        boolean quorumStays = staying.stream().filter(NodeStatus::voter).count() > VOTERS / 2;
+        boolean waitsForVote = !returning && (voteMoves || !quorumStays);
         return status.controller().isEmpty()
                 || status.controller().equals(node)
                 || find(status.nodes(), node)
-                        .map(own -> !isMember(own) || own.holdsCopies() || (own.voter() && voteMoves))
+                        .map(own -> !isMember(own) || own.holdsCopies() || (own.voter() && waitsForVote))
                         .orElse(true);
     }
 

@@ -58,7 +58,7 @@ public final class HeartbeatTracker {
     /** Call after each decision. */
     public void follow() {
         detector.follow();
-        nominate(state.nodes().voterCandidates());
+        nominate(state.nodes().voterCandidates(context.self().name()));
         List<Peer> now = state.members().stream().map(Member::peer).toList();
         if (now.equals(members)) return;
         members = now;
