@@ -227,6 +227,17 @@ class HistoryTest {
     }
 
     @Test
+    void theDeletedHistoryOfADeletedRowRefusesEarlierTimesToo() {
+        try (var job = new JobTester(BANS)) {
+            long then = job.update(ann().set("banned", true)).runEpoch().timeMillis();
+            job.update(ann().delete()).runEpoch();
+            job.update(Update.of("viewers:history:log", "ann").delete()).runEpoch();
+
+            assertThatThrownBy(() -> job.rowAsOf("viewers", "ann", then)).hasMessageContaining("is not kept");
+        }
+    }
+
+    @Test
     void aDeletedHistoryRefusesEarlierTimesAndKeepsNoValueOfItsEpoch() {
         try (var job = new JobTester(BANS)) {
             long old = job.update(ann().set("note", "old")).runEpoch().timeMillis();

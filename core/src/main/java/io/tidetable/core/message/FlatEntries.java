@@ -104,6 +104,11 @@ public final class FlatEntries extends AbstractList<LogEntry> implements RandomA
             }
 
             @Override
+            public boolean erases(int index) {
+                return FlatEntries.this.open(index, new FlatEntry()).idKind() == LogEntry.IdKind.ERASURE;
+            }
+
+            @Override
             public int load(int first, int count) {
                 return FlatEntries.this.load(first, count);
             }

@@ -5,7 +5,7 @@ import io.tidetable.wire.kind.TableKind;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** A row that outlives its history would pass for one that never changed. So a deleted history leaves the time up to which it is gone. */
+/** A row without a history would pass for one that never changed, or never existed. So a deleted history leaves the time up to which it is gone. */
 public final class DeletedHistories {
     private static final int NONE = -1;
 
@@ -20,12 +20,17 @@ public final class DeletedHistories {
                 .toArray();
     }
 
-    /** Call before the commit of an update that has deleted a row of that table, in replays too. */
-    public void afterDeleting(int table, RowEditor row, long timeMillis, IntFunction<RowEditor> editors) {
+    /**
+     * Call before the commit of an update that has deleted a row of that table, in replays too.
+     *
+     * @param keepsKey whether the time is left even if the history's own row is gone. An erasure must leave no key behind.
+     */
+    public void afterDeleting(
+            int table, RowEditor row, long timeMillis, boolean keepsKey, IntFunction<RowEditor> editors) {
         if (table >= owners.length || owners[table] == NONE) return;
         RowEditor owner = editors.apply(owners[table]);
         owner.open(row.key());
-        if (owner.exists()) row.setIntegerAt(HistoryFold.DROPPED_THROUGH, timeMillis);
+        if (keepsKey || owner.exists()) row.setIntegerAt(HistoryFold.DROPPED_THROUGH, timeMillis);
         owner.commit();
     }
 }

@@ -81,7 +81,12 @@ final class PointUpdates {
                 if (feed != null) feed.updated(row, () -> encoded.account(index));
                 boolean written = row.isWritten();
                 if (update.delete() && written)
-                    deletedHistories.afterDeleting(table, row, task.timeMillis, own -> editors.of(task, own));
+                    deletedHistories.afterDeleting(
+                            table,
+                            row,
+                            task.timeMillis,
+                            plan.revisedRules() && !encoded.erases(index),
+                            own -> editors.of(task, own));
                 row.commit();
                 if (dropped != null && written) dropped.deletePages();
                 if (update.delete() && written)

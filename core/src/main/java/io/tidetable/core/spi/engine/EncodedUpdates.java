@@ -30,6 +30,11 @@ public abstract class EncodedUpdates extends AbstractList<byte[]> {
         return "";
     }
 
+    /** Whether one of the updates is an erasure's delete. */
+    public boolean erases(int index) {
+        return false;
+    }
+
     /** May bring some updates into the cache, with their misses overlapped. The caller must make some use of the result. */
     public int load(int first, int count) {
         return 0;
