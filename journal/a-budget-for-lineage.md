@@ -2,7 +2,7 @@
 
 **The problem.** `replay-debt`, `lineage-size` and `checkpoint-age` started checkpoints, and limited nothing. Only bulk input ever waited. [In one run](bugs/limits-live-input-fills-all-disks.md), five disks filled at 13 to 16 MB/s, to 80 times `lineage-size`, while `status` was healthy. After a death on full cores, replay time rose from 15 to 62 s, against a setting of 8.
 
-**The design.** Each node has one figure: the share that it has used of six times `lineage-size` or six times `replay-debt`, whichever share is larger. Bulk input waits from a half, checkpoints leave `bulk-rate` behind from three quarters, events wait from the whole, and updates and timers from one and a half. Each heartbeat carries that figure and the disk's free space. `DiskRoom` turns those into one `Backpressure`, and each tick carries that to admission, ingest, updates and checkpoints. No part has a loop or a timer of its own.
+**The design.** Each node has one figure: the share that it has used of six times `lineage-size` or six times `replay-debt`, whichever share is larger. Bulk input waits from a half, checkpoints leave `bulk-rate` behind from three quarters, events wait from the whole, and updates from one and a half. Each heartbeat carries that figure and the disk's free space. `DiskRoom` turns those into one `Backpressure`, and each tick carries that to admission, ingest, updates and checkpoints. No part has a loop or a timer of its own.
 
 | choice | why |
 | --- | --- |
@@ -11,6 +11,7 @@
 | The rush ignores `bulk-rate` | That rate protects the latency of live work. Keeping to it would protect the latency of input by stopping the input. |
 | Held batches stay in the backlog | A wait for checkpoints is short, and refusing the batches would have them sent and routed again. A short disk may last, so then they are refused. |
 | Moves go on | We first meant to stop voluntary moves, which abandon checkpoints. But a cluster that stays at its budget could then never hand work to a new node. The bound holds without that. |
+| Timers go on | At first they waited with the updates. Three of the simulator's 300 seeds then failed `OnTime`, which demands that a timer fires in the first epoch in which it is due. |
 | `checkpoint-age` is no part of it | Old lineage that is small fills no disk and replays quickly. |
 | A floor of two epochs' input, and 16 intervals | With lower settings, one epoch would use up the budget. |
 
@@ -31,4 +32,4 @@ Holding input for any short disk would let one machine's stray log file stop the
 
 **What it costs.** A heartbeat grows by five numbers. The ballast takes up to a sixteenth more disk, and is written once. Rushed checkpoints delay updates, which we did not measure.
 
-**Not solved.** A repair does not look at the room on the disk that it fills. After a death among nearly full disks, it can use up the reserve.
+**Not solved.** A repair does not look at the room on the disk that it fills. After a death among nearly full disks, it can use up the reserve. Timers that keep setting themselves add lineage past the budget.

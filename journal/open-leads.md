@@ -30,6 +30,8 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - A follower that fills up in the middle of a load, or of a large upstream epoch, holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
 - After a node's death among nearly full disks, the repair does not look at the room that is left. The balancer knows no disk sizes. Disks that 0.9.0 has filled, and stores under 128 MiB, have no ballast.
+- Timers fire while all input waits for checkpoints, so timers that keep setting themselves can add lineage past its budget.
+- Three voters that get SIGTERM together, while fewer than five nodes stay, keep their votes and exit with 1. The quorum is gone until they return.
 - If the node that takes over a stuck worker's partitions is sick too, it is not fenced, and epochs wait.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.
 - A thread that `main` starts keeps its version's static data, so repeated deploys can fill the heap. The heap's guard does not check methods of over 8,000 bytes.

@@ -27,7 +27,7 @@ memory: 24Gi
 storage: 150Gi
 storageClass: ""
 
-# SIGTERM hands partitions over first, so this must be longer than handover-limit.
+# SIGTERM hands partitions over first, so this must be at least 13 s longer than handover-limit.
 stopSeconds: 45
 
 nodeSelector: {}

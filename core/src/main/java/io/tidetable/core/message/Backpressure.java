@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param lineage the nodes that have used up their budgets for lineage
  * @param disks the nodes whose disks are down to their reserves
- * @param stopsUpdates whether one of them is so far past its limit that updates and timers must wait too
+ * @param stopsUpdates whether one of them is so far past its limit that updates must wait too
  */
 public record Backpressure(List<String> lineage, List<String> disks, boolean stopsUpdates) {
     public static final Backpressure NONE = new Backpressure(List.of(), List.of(), false);

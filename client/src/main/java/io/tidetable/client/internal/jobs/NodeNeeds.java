@@ -2,7 +2,7 @@ package io.tidetable.client.internal.jobs;
 
 import io.tidetable.wire.Status;
 import io.tidetable.wire.Status.NodeStatus;
-import io.tidetable.wire.upgrade.Release;
+import io.tidetable.wire.codec.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +38,7 @@ public final class NodeNeeds {
                 .filter(each -> isInUse(each) && !isLeaving(each))
                 .toList();
         // A controller of release 0.9 leaves the vote where it is.
-        boolean voteMoves = status.release().equals(Release.CURRENT) && staying.size() >= VOTERS;
+        boolean voteMoves = !status.release().equals(Format.V8.release()) && staying.size() >= VOTERS;
         boolean quorumStays = staying.stream().filter(NodeStatus::voter).count() > VOTERS / 2;
         boolean waitsForVote = !returning && (voteMoves || !quorumStays);
         return status.controller().isEmpty()

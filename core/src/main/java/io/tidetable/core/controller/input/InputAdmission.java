@@ -124,7 +124,7 @@ public final class InputAdmission {
         ShuffleBudgets.Plan plan = shuffleBudgets.open(
                 reports,
                 hasRoom ? takes : takes.and(pastTheLimit(reports)),
-                backpressure.stopsUpdates() || gate.holdsOwnWork(alignment.hasRoomForSlowest()),
+                gate.holdsOwnWork(alignment.hasRoomForSlowest()),
                 nowNanos);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;
         manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
