@@ -19,6 +19,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Two windows of one table catch up one after the other, so a change may pair figures of different times. After an outage, a fold in batch time first reads a window's figure from before, and a history dates the window's late writes by their epoch.
 - Panes that 0.9.0 exported carry no mark of their measure. An export of panes lacks the cells that still wait for the watermark.
 - `ingest` takes a file that was overwritten in place, and begins with its old bytes, for grown. It applies a copy that is both reordered and edited again, and a half-written row whose writer is in another container.
+- `ingest --same-as` on a reordered copy applies most of its events again.
 - `import` resets a field that only some lines lack.
 - A letter of a `job.schema` that has gained a field is resent with that field's default. A rename from `due` to `due_at` turns a schema's dates from days into milliseconds.
 - `rewind --to` a time past retention starts at the earliest record without a word. A deploy that leaves a Kafka source with one bytes field gives that field the whole value.
@@ -30,6 +31,8 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - A follower that fills up in the middle of a load, or of a large upstream epoch, holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
 - After a node's death among nearly full disks, the repair does not look at the room that is left. The balancer knows no disk sizes. Disks that 0.9.0 has filled, and stores under 128 MiB, have no ballast.
+- While a disk stays short and its node cannot be fenced, all nodes checkpoint every 3 s at an unlimited rate, even if that frees nothing. Input can also wait at the reserve while the ballast is still there.
+- A browser's watch that resumes at a cut-off node gets 503, which ends its `EventSource`.
 - Timers fire while all input waits for checkpoints, so timers that keep setting themselves can add lineage past its budget.
 - Three voters that get SIGTERM together, while fewer than five nodes stay, keep their votes and exit with 1. The quorum is gone until they return.
 - If the node that takes over a stuck worker's partitions is sick too, it is not fenced, and epochs wait.

@@ -15,3 +15,5 @@ Found by a model testing the limits that the manual admits.
 **Limit:** a file that is overwritten in place keeps its inode and birth time, and still counts as grown. A stream of 0.9.0 learns its inode with its next events.
 
 **Test:** `EditedFilesTest.aFileThatReplacesAnotherAndBeginsWithItIsRefusedUntilTheUserDecides`.
+
+**A fault of the fix.** An independent check delivered a log by rename whose new lines repeated earlier ones. The first refusal named `--same-as`, the second `--apply-whole`, and the two were barred together, so the whole log was applied again. They now go together (`EditedFilesTest.oneWhoseNewLinesRepeatEarlierOnesTakesBothFlags`).

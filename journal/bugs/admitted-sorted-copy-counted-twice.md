@@ -13,3 +13,5 @@ Found by a model testing the limits that the manual admits.
 **Limit:** a reordered copy that also lacks or adds a line passes. So does one of a file that 0.9.0 took.
 
 **Test:** `EditedFilesTest.aFewRepeatedLinesAreNewInputAndAReorderedCopyIsRefused`.
+
+**A fault of the fix.** The refusal also advised `--same-as`, which applied 299 of a reversed copy's 300 events again. An independent check found that, and the advice is gone.

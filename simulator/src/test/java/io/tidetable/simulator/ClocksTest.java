@@ -60,10 +60,13 @@ class ClocksTest extends Script {
 
     @Test
     void aStopOfMinutesLeavesTheClusterHealthyAndOneOfDaysDoesNot() {
+        long before = batchTimeMillis();
         stepClocks(180_000);
         restartAll();
         within(20, () -> status().healthy());
-        assertThat(status().problems()).anyMatch(problem -> problem.contains("accept-clock"));
+        world.timeline.runFor(2 * SECOND);
+        assertThat(batchTimeMillis() - before).isGreaterThan(180_000);
+        assertThat(status().problems()).noneMatch(problem -> problem.contains("accept-clock"));
 
         stepClocks(AHEAD_MILLIS);
         world.timeline.runFor(2 * SECOND);

@@ -113,8 +113,8 @@ public final class IngestCommand extends OneJobCommand {
     @Override
     public void run(Tidetable client) throws IOException {
         String stream = isUnnamedInput() ? ProducerOptions.newStreamName(UnfinishedInputs.STREAM_KIND) : streamName;
-        if (sameAs != null && (stream != null || applyWhole))
-            throw new IllegalArgumentException("--same-as is for a file, without --stream and without --apply-whole");
+        if (sameAs != null && stream != null)
+            throw new IllegalArgumentException("--same-as is for a file, without --stream");
         if (finished && growing) throw new IllegalArgumentException("give either --finished or --growing");
         String source =
                 sourceName != null ? sourceName : onlySource(client.map().catalog());

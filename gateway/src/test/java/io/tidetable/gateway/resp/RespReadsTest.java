@@ -83,6 +83,8 @@ class RespReadsTest {
 
     @Test
     void aLongPipelineWaitsForOneFailedCatchUpAndNotForOneAfterAnother() throws IOException {
+        // The other connection starts to catch up as it connects, and must not take the sync that fails.
+        jedis.hget("viewers:a", "views");
         var failsFirst = new CompletableFuture<Reply>();
         var syncs = new AtomicInteger();
         gateway.node.interceptor = request -> {

@@ -183,7 +183,9 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(applied(file(csv("few", 5, 7)))).isEqualTo(3);
         String reversed = String.join("\n", rows("few", 1, 20).lines().toList().reversed());
         Path copy = file(HEADER + reversed + "\n");
-        assertThat(run("ingest", copy).error()).contains("in another order", "--apply-whole");
+        assertThat(run("ingest", copy).error())
+                .contains("in another order", "--apply-whole")
+                .doesNotContain("--same-as");
         assertThat(sum("few")).isEqualTo(210 + 18);
         assertThat(applied(copy, "--apply-whole")).isEqualTo(20);
         assertThat(sum("few")).isEqualTo(210 + 18 + 210);
@@ -265,6 +267,17 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(sum("replaced")).isOne();
         assertThat(applied(batch)).isOne();
         assertThat(applied(batch, "--stream", "replaced")).isEqualTo(2);
+    }
+
+    @Test
+    void oneWhoseNewLinesRepeatEarlierOnesTakesBothFlags() throws IOException {
+        String lines = csv("synced", 1, 20);
+        Path log = file(lines);
+        String stream = streamOf(run("ingest", log));
+        Files.move(file(lines + lines.substring(HEADER.length())), log, REPLACE_EXISTING);
+        assertThat(run("ingest", log, "--same-as", stream).error()).contains("add --apply-whole");
+        assertThat(applied(log, "--same-as", stream, "--apply-whole")).isEqualTo(20);
+        assertThat(sum("synced")).isEqualTo(420);
     }
 
     @Test

@@ -156,13 +156,13 @@ public final class FileStreams {
                     + " events. Nothing was applied. If it has grown, leave the flag out. If it is another file, and"
                     + " all its events are new, give --stream a new name.");
         if (applyWhole || held == null) return;
-        String moved = events.start().offset() > 0
+        String moved = events.start().offset() > 0 || held.isReordered()
                 ? ""
                 : " If this is that file, moved or edited, send only what follows its events with --same-as "
                         + held.stream();
         throw new IOException(Printable.printable("this file holds " + held.finding()
                 + ". Nothing was applied, since they would count twice. Take those lines out or, if they are new events,"
-                + " use --apply-whole." + moved));
+                + " add --apply-whole to the same command." + moved));
     }
 
     /**

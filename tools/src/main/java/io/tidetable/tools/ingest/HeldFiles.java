@@ -24,7 +24,11 @@ import java.util.stream.Stream;
  */
 final class HeldFiles {
     /** @param finding says what the input holds, and where */
-    record Held(String stream, String finding) {}
+    record Held(String stream, String finding, boolean isReordered) {
+        Held(String stream, String finding) {
+            this(stream, finding, false);
+        }
+    }
 
     /** A part that lacks its file's first event is found only if that file is among so many of the newest. */
     private static final int RECENT_FILES = 100;
@@ -75,7 +79,8 @@ final class HeldFiles {
                 .map(file -> new Held(
                         file.stream,
                         "all " + file.state.last().events() + " events of "
-                                + file.state.path().text() + ", which another run has taken, in another order"));
+                                + file.state.path().text() + ", which another run has taken, in another order",
+                        true));
     }
 
     private Optional<Held> part(List<Survey> files) {
