@@ -38,7 +38,8 @@ public final class Fixtures {
 
     public static Set<JsonNode> export(LocalCluster cluster, Path scratch, String table) throws IOException {
         Path file = scratch.resolve("export.jsonl");
-        Run.on(cluster, "export", table, "-o", file).json();
+        // An archive is from another boot and long ago, so its tables on batch time are stale until an accept-clock.
+        Run.on(cluster, "export", table, "-o", file, "--as-it-stands").json();
         return lines(Files.newInputStream(file)).stream()
                 .map(line -> PackedRecords.areIn(table) ? withoutFields(line) : line)
                 .collect(Collectors.toSet());

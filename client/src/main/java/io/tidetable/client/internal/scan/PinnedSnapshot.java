@@ -166,7 +166,7 @@ public final class PinnedSnapshot implements Snapshot {
         throw new RefusedException(
                 Refusal.BUSY,
                 ("table '%s' is not whole at epoch %d: it is still taking in existing rows, its timers, windows or expiries are paused"
-                                + " or catching up, or it rests on a copy that is behind")
+                                + " or catching up, it rests on a copy that is behind, or status asks for an accept-clock")
                         .formatted(table, epoch));
     }
 
