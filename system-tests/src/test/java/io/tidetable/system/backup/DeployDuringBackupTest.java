@@ -29,13 +29,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** A backup has the expired rows that its own job had yet to report, whatever is deployed while it is copied. */
 @Timeout(180)
 class DeployDuringBackupTest {
+    /** So many that the sweeper needs 128 epochs to report all their expiries. */
     private static final int SESSIONS = 9000;
 
-    /** Sessions last a second, or that many {@code seconds}. Their changes are counted unless {@code watched} is 0. */
+    /** Sessions last a second. Their changes are counted unless {@code watched} is 0. */
     public static final class Sessions implements Job {
         @Override
         public void define(JobBuilder job) {
-            var sessions = job.table("sessions").expireAfter(Duration.ofSeconds(job.intParameter("seconds", 1)));
+            var sessions = job.table("sessions").expireAfter(Duration.ofSeconds(1));
             sessions.integer("seen");
             var counts = job.table("counts");
             var times = counts.integer("times");
@@ -45,36 +46,34 @@ class DeployDuringBackupTest {
         }
     }
 
+    /** Sessions last a second, and have an index unless {@code watched} is 0. Only an index waits for the sweeper to report an expiry. */
+    public static final class IndexedSessions implements Job {
+        @Override
+        public void define(JobBuilder job) {
+            var sessions = job.table("sessions").expireAfter(Duration.ofSeconds(1));
+            var name = sessions.string("name");
+            if (job.intParameter("watched", 1) != 0) sessions.index(name);
+        }
+    }
+
     @Test
     void aSnapshotKeepsItsUnreportedExpiries(@TempDir Path folder) throws IOException, InterruptedException {
-        Path jar = LedgerJob.writeJar(Sessions.class, folder.resolve("job.jar"));
+        Path jar = LedgerJob.writeJar(IndexedSessions.class, folder.resolve("job.jar"));
         var options = LocalCluster.Options.DEFAULTS.with("partitions", 2).with("job", jar);
         try (var cluster = LocalCluster.start(folder.resolve("cluster"), options);
                 Tidetable client = Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(2)))) {
-            Run.on(cluster, "job", "deploy", "--param", "seconds=20").json();
             var batch = new EventBatch(client.source("import:sessions"));
             for (int user = 0; user < SESSIONS; user++)
-                batch.setString(0, "u" + user).endEvent();
+                batch.setString(0, "u" + user)
+                        .setString(batch.source().field("name"), "u" + user)
+                        .endEvent();
             Futures.await(client.send("loader", 0, batch));
-            // A running job reports each expiry at once.
-            Run.on(cluster, "job", "pause", "main").json();
             while (client.withSnapshot(DeployDuringBackupTest::liveRows) > 0) Thread.sleep(200);
 
             try (Snapshot snapshot = client.snapshot()) {
                 long unreported = backedUpRows(snapshot);
                 assertThat(unreported).isPositive();
-                Run.on(
-                                cluster,
-                                "job",
-                                "deploy",
-                                jar,
-                                "--param",
-                                "watched=0",
-                                "--drop",
-                                "writers:counts",
-                                "--drop",
-                                "changes:sessions")
-                        .json();
+                Run.on(cluster, "job", "deploy", jar, "--param", "watched=0").json();
                 assertThat(backedUpRows(snapshot)).isEqualTo(unreported);
             }
         }
@@ -122,7 +121,7 @@ class DeployDuringBackupTest {
 
     private static long liveRows(Snapshot snapshot) {
         LongAdder rows = new LongAdder();
-        snapshot.asItStands().scan("sessions", 2, page -> page.forEach((_, _) -> rows.increment()));
+        snapshot.scan("sessions", 2, page -> page.forEach((_, _) -> rows.increment()));
         return rows.sum();
     }
 

@@ -39,6 +39,11 @@ class RestartLifetimesTest {
                 if (report.get(user).equals("u0")) row.setTimer(review, context.timeMillis());
             });
             review.onFire("review", (_, _, _) -> {});
+            // Only an index waits for the sweeper, so only this table's expired rows are sure to be in the backup.
+            var names = job.table("names").expireAfter(Duration.ofSeconds(job.intParameter("seconds", 1)));
+            var name = names.string("name");
+            names.index(name);
+            reports.keyBy(user).fold("name", names, (report, row, _) -> row.set(name, report, user));
             var lifted = job.table("lifted");
             var times = lifted.integer("times");
             var changes = mutes.changes();
@@ -60,7 +65,7 @@ class RestartLifetimesTest {
                 Tidetable client = connect(first)) {
             Run.on(first, "job", "deploy", jar, "--param", "timers.paused=true").json();
             mute(client, 0, 1 + EXPIRED);
-            while (rows(client, "mutes") > 1) Thread.sleep(200);
+            while (rows(client, "mutes") > 1 || rows(client, "names") > 0) Thread.sleep(200);
             Run.on(first, "job", "deploy", jar, "--param", "seconds=3600").json();
             mute(client, 1 + EXPIRED, 1);
             Run.on(first, "backup", backup).json();
@@ -69,6 +74,7 @@ class RestartLifetimesTest {
             Run.on(second, "restore", backup, "--restart-lifetimes").json();
             try (Tidetable client = connect(second)) {
                 assertThat(rows(client, "mutes")).isEqualTo(2);
+                assertThat(rows(client, "names")).isEqualTo(1);
                 while (rows(client, "lifted") < EXPIRED) Thread.sleep(200);
                 Run.on(second, "job", "deploy", jar, "--drop-param", "timers.paused")
                         .json();
@@ -78,8 +84,12 @@ class RestartLifetimesTest {
                 Path copy = Backups.extracted(backup, "mutes");
                 Run imported = Run.on(second, "import", "mutes", copy, "--restart-lifetimes");
                 assertThat(imported.json().get("rows").asInt()).isEqualTo(2);
-                assertThat(imported.err()).contains("had expired");
                 assertThat(rows(client, "mutes")).as("after an import").isEqualTo(3);
+
+                imported = Run.on(second, "import", "names", Backups.extracted(backup, "names"), "--restart-lifetimes");
+                assertThat(imported.json().get("rows").asInt()).isEqualTo(1);
+                assertThat(imported.err()).contains("had expired");
+                assertThat(rows(client, "names")).as("after an import").isEqualTo(2);
             }
         }
     }
