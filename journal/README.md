@@ -225,6 +225,7 @@ Each page records one decision or check: the problem, the options with their num
 ## Checks and reviews
 
 - [The first checks of 0.10.0](first-checks-of-0.10.md). What testing found in 0.9.0 and in the fixes, and which tests changed.
+- [What the fixes of 0.10.0 cost](cost-of-0.10.md). The main job at 1x, in turn with 0.9.0.
 - [Open leads](open-leads.md). Suspicions that no test has confirmed.
 - [Cases that no program can tell](cases-that-no-program-can-tell.md). Known wrong answers that became definitions, with their proofs.
 - [What the simulator found](simulator-findings.md). What the simulator found, and how long that took.
