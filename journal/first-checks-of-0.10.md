@@ -31,6 +31,8 @@ Four checks of 15 to 25 minutes found eleven bugs. Seven were new, and four show
 
 The fixes for sick machines and full disks were mostly read, and those for requests ran only on one process. The fixes that followed these checks have had no check of their own.
 
+The simulator passed 1,500 new seeds, from 1000000, at `de2be27d9`. Its job has no histories, indexes or fills, so the seeds say nothing about those fixes.
+
 ## Tests that changed
 
 The checks judged the altered tests. They found these weaker than before:

@@ -43,6 +43,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Seen once
 
+- The script of [SIGTERM for 15 of 20 nodes](bugs/members-sigterm-of-many-skips-handover.md) failed once after its fix, at low priority on cores that were filled four times over. `status` named no problem, but a node did not answer the export, so no row was compared. Its nodes' logs were not kept. At normal priority, all 15 nodes handed over and were wiped, and every row was there.
 - `scenario dead-wide-node` at full size [timed out while it prepared its cluster](measuring-0.9.md#the-node-with-8-gb).
 - While every node lost 0.5% of its packets, [a paused owner was still fenced after 58 s](final-check-of-0.9.md). In the same check, a restart of all on starved cores took 196 s to become healthy.
 - With a job of 22 tables on five cores, every rehearsal broke off although no client had sent anything.
