@@ -94,6 +94,7 @@ Each page records one decision or check: the problem, the options with their num
 
 - [The roofline for eight cores](roofline.md). What eight cores can do, and what each step must cost.
 - [Where the time goes on eight cores](where-the-time-goes-on-eight-cores.md). At twice the load, nodes mostly wait for a core.
+- [Where the time goes before the speed work of 0.10.0](where-the-time-goes-before-overlap.md). Twice the load on a quicker machine, and what we chose by it.
 - [Where the time goes](speed.md). Where the first whole system spent its time.
 - [Twice Tidewater on eight cores](twice-tidewater.md). The first attempts at twice the load.
 - [What limits the load on eight cores](what-limits-the-load.md). No regression was found, and the warm-up is a cause of its own.
