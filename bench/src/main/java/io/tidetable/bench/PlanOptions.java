@@ -119,6 +119,9 @@ public final class PlanOptions {
     @Option(names = "--moderators", paramLabel = "N", description = "Updating clients. Default: ${DEFAULT-VALUE}.")
     private int moderators = Plan.Clients.DEFAULTS.moderators();
 
+    @Option(names = "--keyed-updates", description = "Gives each update an idempotency key, as over HTTP and Redis.")
+    private boolean keyedUpdates;
+
     @Option(
             names = "--turn",
             paramLabel = "N",
@@ -156,7 +159,7 @@ public final class PlanOptions {
                         Objects.requireNonNullElse(reads, scaled.reads()),
                         Objects.requireNonNullElse(updates, scaled.updates())),
                 new Plan.Burst(burstEvents, burstRequests, burstAt, burstSeconds),
-                new Plan.Clients(streams, readers, moderators, turn, shares, redisShare, httpShare),
+                new Plan.Clients(streams, readers, moderators, turn, shares, redisShare, httpShare, keyedUpdates),
                 warmup,
                 seconds,
                 viralMillis,

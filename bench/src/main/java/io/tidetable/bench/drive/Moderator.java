@@ -13,6 +13,7 @@ import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Saved;
 import io.tidetable.client.Session;
+import io.tidetable.client.TimedKey;
 import io.tidetable.client.Update;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,9 @@ final class Moderator extends Caller {
     @Override
     void send(long number, long dueNanos) {
         Moderation moderation = run.workload.update(run.share, number);
-        Update update = toUpdate(moderation);
+        Update update = run.plan().clients().keyedUpdates()
+                ? toUpdate(moderation).withKey(TimedKey.next())
+                : toUpdate(moderation);
         session.updateAsync(update).whenComplete((saved, failure) -> {
             long took = Math.max(run.clock.nanos() - dueNanos, failure == null ? 0 : Meter.SLOW_NANOS);
             run.meter.time(Timing.UPDATE, dueNanos, took);

@@ -67,13 +67,21 @@ public record Plan(
      * @param shares the number of load processes
      * @param redisShare the share of the readers, and so of the reads, that go through the Redis protocol
      * @param httpShare the same for HTTP; the other readers are Java clients
+     * @param keyedUpdates whether each update has an idempotency key of its own
      */
     public record Clients(
-            int streams, int readers, int moderators, int turn, int shares, double redisShare, double httpShare) {
+            int streams,
+            int readers,
+            int moderators,
+            int turn,
+            int shares,
+            double redisShare,
+            double httpShare,
+            boolean keyedUpdates) {
         public static final Clients DEFAULTS = new Clients(20, 64, 16, 1, 1);
 
         public Clients(int streams, int readers, int moderators, int turn, int shares) {
-            this(streams, readers, moderators, turn, shares, 0, 0);
+            this(streams, readers, moderators, turn, shares, 0, 0, false);
         }
 
         public Clients {
