@@ -126,6 +126,15 @@ class SickMachinesTest extends SettlingScript {
     }
 
     @Test
+    void norIsOneThatUsesAllItsCoresAsTheOthersDo() {
+        world.servers.forEach(server -> server.handicaps.cores = 1);
+        Runnable cure = sickness.starve(node, 3);
+
+        assertThatAnOverloadFencesNobody();
+        cure.run();
+    }
+
+    @Test
     void norAreMostNodes() {
         List<Runnable> cures = world.servers.subList(0, 4).stream()
                 .map(server -> sickness.starve(server, 3))

@@ -77,8 +77,10 @@ public final class Health {
         Reading start = readings.getFirst();
         for (Reading reading : readings) if (now.nanos - reading.nanos >= periodNanos / 2) start = reading;
         double scale = (double) periodNanos / Math.max(periodNanos / 2, now.nanos - start.nanos);
-        return new ToController.Cores((long) (scale * (double) (now.usedNanos - start.usedNanos)), (long)
-                (scale * (double) (now.withheldNanos - start.withheldNanos)));
+        return new ToController.Cores(
+                (long) (scale * (double) (now.usedNanos - start.usedNanos)),
+                (long) (scale * (double) (now.withheldNanos - start.withheldNanos)),
+                Format.V9.isAfter(context.state().format()) ? 0 : context.host().cores());
     }
 
     private Reading checkPeriodBefore(Reading now) {

@@ -126,9 +126,13 @@ public sealed interface ToController extends Message {
      * A node's processor time in about the last half of a check period, scaled to a whole one.
      *
      * @param withheldNanos for how long a worker waited for a core, or its process stood still in short pauses
+     * @param count how many cores it may use, or 0 if that is not known
      */
-    record Cores(long usedNanos, long withheldNanos) {
-        public static final Cores NONE = new Cores(0, 0);
+    record Cores(
+            long usedNanos,
+            long withheldNanos,
+            @Since(Format.V9) int count) {
+        public static final Cores NONE = new Cores(0, 0, 0);
     }
 
     /**

@@ -87,6 +87,11 @@ public interface Host {
         return 0;
     }
 
+    /** How many cores the process could use at its start, or 0 if that is not known. */
+    default int cores() {
+        return 0;
+    }
+
     /** The sum of the times by which this thread has been late, for whatever reason. */
     default long delayedNanos() {
         return pausedNanos();

@@ -27,6 +27,9 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+    /** Counted once, since a thread that has been confined later sees only its own cores. */
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** A stall is seen only from when a timer falls due. What this leaves out is within the allowance for the way (P6). */
@@ -199,6 +202,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     @Override
     public long processorNanos() {
         return SYSTEM.getProcessCpuTime();
+    }
+
+    @Override
+    public int cores() {
+        return CORES;
     }
 
     @Override

@@ -163,6 +163,11 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public int cores() {
+        return server.handicaps.cores;
+    }
+
+    @Override
     public long delayedNanos() {
         return pausedNanos() + waitedNanos;
     }

@@ -90,6 +90,9 @@ public final class Server {
         /** How many times the processor time of a usual node it uses. */
         public int processorUse = 1;
 
+        /** A usual node keeps one of them busy. */
+        public int cores = 4;
+
         /** No epoch that it begins ever gets past its first task. */
         public boolean workersHang;
 

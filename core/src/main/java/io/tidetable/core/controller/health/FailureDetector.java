@@ -314,6 +314,11 @@ public final class FailureDetector {
         return new Score(watch.lateness, watch.lateSign, 0, watch.lateReason);
     }
 
+    /** How many times its limit the member shows of that sign just now. It ranks members that are equally suspect. */
+    public double severity(Peer member, HealthSignal signal) {
+        return ratio(Objects.requireNonNull(watches.get(member)), signal);
+    }
+
     private boolean fenced(Peer member) {
         return state.nodes().fenced().contains(member.name());
     }

@@ -78,6 +78,11 @@ public enum HealthSignal {
         return this == STARVATION || this == PAUSES || this == TASKS;
     }
 
+    /** Whether a node that shows this sign is slow but alive, so that epochs commit even if it is not fenced. */
+    public boolean isSlowness() {
+        return this == STARVATION || !stops;
+    }
+
     /** How many times worse than the others a node must be. */
     int margin() {
         return switch (this) {

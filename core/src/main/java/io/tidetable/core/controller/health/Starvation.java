@@ -15,7 +15,8 @@ import java.util.function.ToDoubleFunction;
 /**
  * Measures {@link HealthSignal#STARVATION}. {@link TaskTimes} times an epoch once it has committed, and a starved node's epochs take
  * seconds. So this goes by the heartbeats: while epochs are late, a node is starved if it waits for cores far longer than most, and
- * uses no more processor time than they do. One that waits behind its own work uses more, and would pass that work to its successor.
+ * uses no more processor time than they do. One that waits behind its own work uses more, or uses all its cores, and would
+ * pass that work to its successor.
  */
 final class Starvation {
     /** A starved node waits for so much more of the time than most, and so many times as long. */
@@ -60,11 +61,18 @@ final class Starvation {
         double most = Math.max(usual + MORE_OF_THE_TIME * tuning.roundNanos(), TIMES_AS_LONG * usual);
         double fairUse = EQUAL_USE * median(owners, used);
         List<Peer> starved = working.stream()
-                .filter(member -> withheld.applyAsDouble(member) > most && used.applyAsDouble(member) <= fairUse)
+                .filter(member ->
+                        takenNanos(heard.apply(member.peer())) > most && used.applyAsDouble(member) <= fairUse)
                 .map(Member::peer)
                 .toList();
         int spare = Math.max(2, state.members().size() / 3) - (state.members().size() - working.size());
         return starved.size() <= spare ? starved : List.of();
+    }
+
+    /** Other programs can have taken only the time that the node has not used itself. */
+    private long takenNanos(ToController.Cores cores) {
+        if (cores.count() == 0) return cores.withheldNanos();
+        return Math.min(cores.withheldNanos(), cores.count() * tuning.roundNanos() - cores.usedNanos());
     }
 
     private static double median(List<Member> members, ToDoubleFunction<Member> measure) {

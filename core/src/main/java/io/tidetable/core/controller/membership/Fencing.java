@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * its history and still counts as a copy of it, so nothing is copied, and a mistake costs little.
  *
  * <pre>
- * fit    -> fenced         it is suspect, or cannot load the job
+ * fit    -> fenced         it has stopped, or cannot load the job
+ * fit    -> fenced         it is slow, and the {@link FenceBudget} allows it
  * fit    -> re-replicated  its disk is full, or is nearly full while the others have room
  * absent -> re-replicated  it returns from its third crash in a row
  * fit    -> removed        it has stopped, and cannot be fenced
@@ -80,6 +81,7 @@ public final class Fencing {
     private final LoneSilence lone;
     private final long stallNanos;
     private final Probation probation;
+    private final FenceBudget budget;
     private long replacedNanos;
     private long settledNanos;
     private long toldChanges = -1;
@@ -108,6 +110,8 @@ public final class Fencing {
         stallNanos = context.tuning().stallAfter().toNanos();
         replacedNanos = context.now() - stallNanos;
         settledNanos = context.now();
+        budget = new FenceBudget(stallNanos, probation.beginnings());
+        budget.follow(state.members(), state.nodes().fenced(), context.now());
         // After a restart of all, nobody remembers how long they have been out.
         for (String node : state.nodes().fenced()) {
             if (!probation.knows(node))
@@ -123,6 +127,8 @@ public final class Fencing {
     List<Decision> review(Set<Peer> leaving) {
         List<Decision> decisions = new ArrayList<>(0);
         Set<Peer> out = new HashSet<>(leaving);
+        List<FenceBudget.Suspect> slow = new ArrayList<>(0);
+        budget.follow(state.members(), state.nodes().fenced(), context.now());
         if (state.layout().settled()) settledNanos = context.now();
         lackingSinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
         outgrownSinceNanos
@@ -134,9 +140,14 @@ public final class Fencing {
             Peer peer = member.peer();
             if (leaving.contains(peer)) continue;
             Optional<Decision> verdict =
-                    state.nodes().fenced().contains(member.name()) ? judgeFenced(member) : judgeFit(peer, out);
+                    state.nodes().fenced().contains(member.name()) ? judgeFenced(member) : judgeFit(peer, out, slow);
             verdict.ifPresent(decisions::add);
             if (verdict.isPresent()) out.add(peer);
+        }
+        for (FenceBudget.Suspect suspect : budget.allow(slow, out, context.now())) {
+            if (!canDoWithout(suspect.peer(), out)) continue;
+            decisions.add(fenceForSlowness(suspect));
+            out.add(suspect.peer());
         }
         return decisions;
     }
@@ -170,7 +181,8 @@ public final class Fencing {
         return Optional.of(new Decision.Fence(node, true));
     }
 
-    private Optional<Decision> judgeFit(Peer peer, Set<Peer> out) {
+    /** @param slow gets the member if it is slow but alive. Those are judged together, after all others. */
+    private Optional<Decision> judgeFit(Peer peer, Set<Peer> out, List<FenceBudget.Suspect> slow) {
         if (diskFull(peer)) return Optional.of(diskFailed(peer.name()));
         if (hasOutgrownItsDisk(peer, out)) {
             begin(peer.name(), PROBATION_STALLS, DISK_SHORT);
@@ -184,17 +196,29 @@ public final class Fencing {
         if (!score.suspect()) return fenceIfLoneSilence(peer, out);
         HealthSignal signal = score.signal();
         if (signal == HealthSignal.STUCK) return fenceUnlessJobHangs(peer, score, out);
-        boolean ofProcessor = signal.isOfProcessor();
-        if (ofProcessor && !context.tuning().balance()) return Optional.empty();
+        if (signal.isSlowness()) {
+            if (context.tuning().balance() || !signal.isOfProcessor())
+                slow.add(new FenceBudget.Suspect(peer, score, detector.severity(peer, signal)));
+            return Optional.empty();
+        }
         if (!canDoWithout(peer, out) || (signal == HealthSignal.SILENCE && holdsLastTail(peer, out)))
             return removeIfDue(peer, score, neededForTail(peer) && !tracker.inDoubt(peer));
+        // One silence may be a false alarm, which must cost little.
+        begin(peer.name(), signal == HealthSignal.SILENCE ? 1.0 / 3 : PROBATION_STALLS, score.reason());
+        return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
+    }
+
+    private Decision fenceForSlowness(FenceBudget.Suspect suspect) {
+        String node = suspect.peer().name();
         // A node that is short of processor time looks well once it has no work, so it waits long.
         // But a process that has just restarted is short of it only until its code is compiled.
-        boolean waitsLong = ofProcessor && !returningNanos.containsKey(peer.name());
-        // One silence may be a false alarm, which must cost little.
-        if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3, score.reason());
-        else begin(peer.name(), waitsLong ? REPLACE_STALLS : PROBATION_STALLS, score.reason());
-        return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
+        boolean waitsLong = suspect.score().signal().isOfProcessor() && !returningNanos.containsKey(node);
+        begin(
+                node,
+                waitsLong ? REPLACE_STALLS : PROBATION_STALLS,
+                suspect.score().reason());
+        budget.spend(node, context.now());
+        return new Decision.FenceKeepingHistory(node, false);
     }
 
     /**

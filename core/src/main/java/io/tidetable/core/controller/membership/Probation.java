@@ -54,6 +54,13 @@ public final class Probation {
         return sentences.containsKey(node);
     }
 
+    /** When each node's last sentence began. */
+    Map<String, Long> beginnings() {
+        Map<String, Long> nanos = new TreeMap<>();
+        sentences.forEach((node, sentence) -> nanos.put(node, sentence.fromNanos));
+        return nanos;
+    }
+
     long leftNanos(String node, long now) {
         Sentence sentence = sentences.get(node);
         return sentence == null ? 0 : Math.max(0, sentence.untilNanos - now);

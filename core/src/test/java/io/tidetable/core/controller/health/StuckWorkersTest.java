@@ -29,7 +29,7 @@ class StuckWorkersTest {
         var vitals = new ToController.Vitals(
                 0,
                 0,
-                new ToController.Cores(0, withheldNanos),
+                new ToController.Cores(0, withheldNanos, 1),
                 ToController.Waited.NONE,
                 0,
                 false,
