@@ -11,4 +11,6 @@ Sending two posts together if their names ascend would not do, since the first c
 
 **Cost:** Each change of stream in a pipeline takes an epoch, as an update between posts does. A long pipeline that alternates between streams makes reads stale. A connection for each stream avoids that.
 
-**Test:** `PipelinedPostsTest.oneToAnotherStreamCountsAsLagButIsSentOnlyOnceTheOneBeforeHasCommitted`.
+**Later:** [a post names its predecessors](http-two-stream-pipeline-makes-all-stale.md), which removed that cost once the upgrade is finalized.
+
+**Test:** `PipelinedPostsTest.beforeTheUpgradeIsFinalizedOneToAnotherStreamCountsAsLagButIsSentOnlyOnceTheOneBeforeHasCommitted`.

@@ -11,7 +11,7 @@ and any other waits for the earlier ones' answers. One that overtakes a retried 
 
 **Test:** `PipelinedPostsTest`.
 
-**Cost:** pipelined posts to different streams are folded in the order of the streams' names, like all events of one epoch, and no longer in the order of the requests. That was [a bug too](admitted-pipelined-posts-out-of-order.md), so such posts now take an epoch each.
+**Cost:** pipelined posts to different streams are folded in the order of the streams' names, like all events of one epoch, and no longer in the order of the requests. That was [a bug too](admitted-pipelined-posts-out-of-order.md), so such a post now [names the posts before it](http-two-stream-pipeline-makes-all-stale.md).
 
 ## Posts that wait their turn
 
@@ -37,4 +37,5 @@ A post waited for the read before it, and that read for the commit of the post b
 Posts with updates between them take an epoch each, and so does each stretch of 128 requests. An epoch applies its updates before its events, so sharing one would put the update ahead of the post before it.
 Posts of about 1 MiB or more fill the limit, and those behind them count only once they have been read. The same holds while other connections hold the node's 8 MiB, and for a connection's first post if it is behind another request that has not started.
 No way was found to end the first case and keep the promise that a connection's writes take effect in their order.
+Naming predecessors does not help here: an update is logged and acknowledged with its epoch, apart from the manifest. With that change the script still shows 73 stale reads of 212, and no unmarked one.
 The script is [bugs/core-interleaved-posts-lag](../../bugs/core-interleaved-posts-lag/run).

@@ -1,13 +1,33 @@
-# A pipeline that alternates between streams makes all reads stale (open)
+# A pipeline that alternated between streams made all reads stale
 
 Found by an independent check of [the fix for the order of pipelined posts](admitted-pipelined-posts-out-of-order.md), which caused it.
 
-**Shows:** one connection pipelines 60 posts of one event, to two streams by turns. They take 15 s, where 0.9.0 took 0.2 s, and 239 of another client's 285 reads are stale.
+**Showed:** one connection pipelined 60 posts of one event, to two streams by turns. They took 15 s, where 0.9.0 took 0.2 s, and 239 of another client's 285 reads were stale.
 
-**Cause:** an epoch folds its streams in the order of their names, so a post to another stream waits for the commit of the one before it. It counts as lag meanwhile.
+**Cause:** an epoch folded its streams in the order of their names, so a post to another stream waited for the commit of the one before it. It counted as lag meanwhile.
 
-**Why the fix stays.** Without it, the posts take effect in the wrong order and nothing shows that. The stale marks are true. Not counting such a post as lag would leave reads unmarked that lack it.
+| option | verdict |
+| --- | --- |
+| Do not count a waiting post as lag. | Reads that lack it would be unmarked. |
+| Refuse posts that would wait over two intervals. | Programs that worked on 0.9.0 would fail. |
+| Tick at once when a post waits for its turn. | Not built. It would also help posts with updates between them, but only on an idle cluster: at 230 ms an epoch, 60 posts still take 14 s. Any client could make epochs follow each other without a gap. |
+| **A batch names the events that it must follow.** | Chosen. |
 
-**A fix to try:** let a batch name the batch that it must follow, so that admission keeps their order within one epoch. That changes the protocol.
+We first guessed that the engine sorts by the streams' names, and that the last option would reach into lineage. It does not: a record's rank is its read task's place in the manifest, and lineage holds input that is already sorted. So only the controller's list changes.
 
-**Test:** [its script](../../bugs/http-two-stream-pipeline-makes-all-stale).
+**Fix:**
+
+- `PostOrder` sends each post at once. For each other stream with an unanswered earlier post, it names the offset that the stream must reach. Naming only the post before would not do: that one may be a resend, and so committed, while an earlier one is not.
+- A node starts a new attempt for a batch that names more than the attempt's first batch does.
+- `Turns` puts each range of the manifest behind its predecessors, and leaves it out if one is neither committed nor in this epoch. The posts may go through different nodes.
+- A predecessor may be refused, and two connections may name each other's offsets. So a node turns a batch back at the third tick that finds its predecessors uncommitted. Each try names only the posts that are still unanswered. The second tick would be too early, because a predecessor often just misses the first.
+
+The same 60 posts now take 0.2 s, and none of 36 reads is stale. None of 20 pairs takes effect in the wrong order.
+
+**Cost:**
+
+- Batches and reports have a new field, which ports use only once the upgrade is finalized. Until then, and between jobs, each change of stream still takes an epoch.
+- Each change of stream is a read task of its own.
+- A post behind one that the cluster refuses, as for a gap, waits for up to four ticks. That can make reads stale for about a second. This is reasoned, and not measured.
+
+**Tests:** `PipelinedPostsTest`, `ManifestTest`, and `PredecessorsTest` with the mutants `fold-before-predecessors` and `wait-for-predecessors-for-good`. The simulator's seeds send no batch with predecessors.

@@ -8,6 +8,7 @@ import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.BatchOptions;
 import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.batch.Packing;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.TimeRules;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.names.FormerName;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -56,6 +58,7 @@ public final class EventBatch {
     private long stampMillis = KafkaEntry.NO_STAMP;
     private int mostSourceFields;
     private int catalogVersion;
+    private Supplier<List<Predecessor>> predecessors = List::of;
 
     /** Whether a refused value may have left bytes among the values of this event. */
     private boolean hasStrayBytes;
@@ -139,7 +142,7 @@ public final class EventBatch {
                         .boxed()
                         .toList(),
                 source.dropped().replaced().stream().map(Rename::packed).toList());
-        return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false, packing, false);
+        return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false, packing, false, List.of());
     }
 
     /**
@@ -156,6 +159,16 @@ public final class EventBatch {
     public EventBatch checkedBy(int version) {
         catalogVersion = version;
         return this;
+    }
+
+    /** For Tidetable's own ports. Has a batch that is sent by itself folded after those events. Each try asks for them anew. */
+    public EventBatch following(Supplier<List<Predecessor>> others) {
+        predecessors = others;
+        return this;
+    }
+
+    public Supplier<List<Predecessor>> predecessors() {
+        return predecessors;
     }
 
     public EventBatch setLong(int field, long value) {

@@ -269,7 +269,8 @@ public final class Client implements Tidetable {
         try {
             dispatcher.view().topology().requireSource(batch.source());
             if (!jobId().isMain() && batch.count() > 0) jobs.mixEpochs();
-            return new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state, false)).submit();
+            return new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state, false), batch.predecessors())
+                    .submit();
         } catch (RefusedException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -7,6 +7,7 @@ import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.StreamState;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,9 @@ final class Attempt {
     /** Whether it counts against its stream's share, and so keeps more from being routed. */
     boolean holdsShare = true;
 
+    /** How many ticks have found it first in its stream, and its predecessors not committed. */
+    int ticksOutOfTurn;
+
     /** Committed, or overtaken by another attempt. */
     boolean over;
 
@@ -78,6 +82,15 @@ final class Attempt {
     /** A read task has one kind of input. A batch without events goes with any. */
     boolean suitsKindOf(Submission submission) {
         return events == 0 || submission.request().count() == 0 || submission.kind() == kind;
+    }
+
+    /** R4: an attempt is folded as a whole, so a batch that must follow more than its first one does starts another. */
+    boolean suitsTurnOf(Submission submission) {
+        return after().containsAll(submission.after());
+    }
+
+    List<Predecessor> after() {
+        return sources.isEmpty() ? List.of() : sources.getFirst().after();
     }
 
     void add(Submission submission) {

@@ -5,8 +5,10 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.Predecessor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +26,9 @@ final class Backlog {
     interface Share {
         long bytes(boolean bulk);
     }
+
+    /** A predecessor that was sent at the same time may just miss one tick, so it is given another. */
+    private static final int TICKS_FOR_PREDECESSORS = 2;
 
     final RoutingTurn turn = new RoutingTurn();
 
@@ -113,7 +118,8 @@ final class Backlog {
         if (unrouted.isEmpty()
                 || unrouted.getLast().bytes >= rangeBytes
                 || unrouted.getLast().bulk != bulk
-                || !unrouted.getLast().suitsKindOf(submission)) {
+                || !unrouted.getLast().suitsKindOf(submission)
+                || !unrouted.getLast().suitsTurnOf(submission)) {
             Attempt attempt = new Attempt(id, taken, bulk, large, submission.arrivalNanos());
             unrouted.add(attempt);
             attempts.add(attempt);
@@ -381,6 +387,20 @@ final class Backlog {
             submission.reply(answer.apply(submission.request().id()));
         }
         startOver();
+    }
+
+    /**
+     * Turns back the batches whose predecessors do not come, as when those were refused. Their senders then name only what they still
+     * wait for. Call at each tick, while no epoch can take an attempt.
+     */
+    void turnBackIfOutOfTurn(Predicate<Predecessor> isCommitted) {
+        Attempt first = attempts.peekFirst();
+        if (first == null || first.after().stream().allMatch(isCommitted)) return;
+        if (++first.ticksOutOfTurn <= TICKS_FOR_PREDECESSORS) return;
+        drop(
+                batch -> batch.to() > committed && !batch.after().stream().allMatch(isCommitted),
+                request -> new Reply.Refused(
+                        request, Refusal.BUSY, "the events that this batch must follow have not come"));
     }
 
     /** Call after a deploy, before anything more is routed. */

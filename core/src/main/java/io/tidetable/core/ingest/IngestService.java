@@ -18,9 +18,11 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.StreamNotes;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.view.Problem;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -277,6 +279,10 @@ public final class IngestService {
             Request.Produce request, StreamPosition position, Backlog stream, long queuedNanos) {
         Optional<String> why = unavailable();
         if (why.isPresent()) return Optional.of(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, why.get()));
+        // A port may hear of the finalized upgrade before this node does.
+        if (!request.options().after().isEmpty() && Format.V9.isAfter(state.format()))
+            return Optional.of(new Reply.Refused(
+                    request.id(), Refusal.BUSY, "a batch can follow others only once the upgrade is finalized"));
         if (position.closed() && !request.closes())
             return Optional.of(new Reply.Refused(
                     request.id(),
@@ -382,6 +388,7 @@ public final class IngestService {
             streams.forEach(this::refuseIfDropped);
             if (paused || gate.isClosed() || lacksRoom()) streams.forEach(this::refuseHeld);
             streams.forEach(this::refuseOutdated);
+            streams.values().forEach(stream -> stream.turnBackIfOutOfTurn(this::isCommitted));
         }
         if (paused || gate.isClosed() || !only.isEmpty() || lacksRoom()) answer();
         reporter.tick(tick);
@@ -390,6 +397,10 @@ public final class IngestService {
     /** Sends those streams' live producers to other nodes. What they have sent here may still commit. */
     public void shed(Set<StreamId> surplus) {
         lag.shed(surplus);
+    }
+
+    private boolean isCommitted(Predecessor events) {
+        return state.stream(StreamId.of(events)).next() >= events.to();
     }
 
     private void refuseIfDropped(StreamId id, Backlog stream) {

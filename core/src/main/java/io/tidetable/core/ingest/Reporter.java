@@ -268,7 +268,8 @@ final class Reporter {
                     attempt.kind,
                     attempt.state(),
                     attempt.time,
-                    attempt.owner()));
+                    attempt.owner(),
+                    attempt.after()));
         }
     }
 }

@@ -8,6 +8,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.TimeRules;
 import java.util.Arrays;
 import java.util.List;
@@ -150,6 +151,10 @@ final class Submission {
 
     BatchKind kind() {
         return request.options().kind();
+    }
+
+    List<Predecessor> after() {
+        return request.options().after();
     }
 
     TimeRules timeRules() {

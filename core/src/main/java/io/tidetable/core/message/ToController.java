@@ -13,6 +13,7 @@ import io.tidetable.core.spi.storage.DiskSpace;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
@@ -230,6 +231,7 @@ public sealed interface ToController extends Message {
      * @param bytes the size of its packed events
      * @param large whether it is one batch that makes too much to be routed ahead of its epoch
      * @param owner the account that owns the stream after it, or ""
+     * @param after what must be folded before it
      */
     record Range(
             StreamId stream,
@@ -245,7 +247,8 @@ public sealed interface ToController extends Message {
             BatchKind kind,
             StreamState state,
             StreamTime time,
-            String owner) {}
+            String owner,
+            @Since(Format.V9) List<Predecessor> after) {}
 
     /**
      * Goes in the packet of {@link Prepared}, and times the first round, which shows who is slow.

@@ -10,6 +10,7 @@ import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.kind.SourceKind;
@@ -29,6 +30,9 @@ final class RequestChecks {
                         && batch.to() >= batch.from()
                         && batch.to() - batch.from() >= batch.count(),
                 "a batch needs an offset for each event");
+        List<Predecessor> after = batch.options().after();
+        require(after.size() <= Limits.PREDECESSORS, "a batch follows at most " + Limits.PREDECESSORS + " streams");
+        after.forEach(other -> stream(other.source(), other.stream(), catalog));
         batch.state().check(batch.to() - batch.from());
         require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
         String source = catalog.sources().get(batch.source()).name();

@@ -125,7 +125,8 @@ class OutdatedBatchesTest {
     }
 
     private static Optional<Reply.Refused> refusal(Catalog catalog, Packing packing, byte[]... events) {
-        var options = new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, packing, false);
+        var options = new BatchOptions(
+                BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, packing, false, List.of());
         return OutdatedBatches.refusal(
                 new Request.Produce(0, 0, 0, "s", 0, events.length, events.length, Packed.concat(events)).with(options),
                 catalog);

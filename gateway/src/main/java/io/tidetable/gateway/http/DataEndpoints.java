@@ -156,10 +156,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                         events,
                         lines,
                         batch -> posted.holdUntil(
-                                turn.send(
-                                        events.offset(),
-                                        events.offset() + batch.count(),
-                                        () -> client.send(events.stream(), events.offset(), batch)),
+                                turn.send(client, events.stream(), events.offset(), batch),
                                 listing(client, request, events, batch))))
                 .thenCompose(committed -> atOffset(reached, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap

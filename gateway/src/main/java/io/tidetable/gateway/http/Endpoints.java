@@ -26,7 +26,7 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
                 client(request).thenCompose(client -> data.update(client, request, update.row()));
             case Route.SendEvents events -> {
                 CompletableFuture<Tidetable> connected = client(request);
-                PostOrder.Turn turn = request.postOrder().next(request.job(), events);
+                PostOrder.Turn turn = request.postOrder().next();
                 yield connected
                         .thenCompose(client -> data.send(client, request, events, turn))
                         .whenComplete((_, _) -> turn.end());

@@ -1,71 +1,118 @@
 package io.tidetable.gateway.http;
 
 import io.tidetable.client.ConflictException;
+import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
-import java.util.Objects;
-import java.util.Optional;
+import io.tidetable.client.JobId;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.batch.Predecessor;
+import io.tidetable.wire.upgrade.RevisedRules;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Lets one connection's pipelined posts to a stream share an epoch, with the answers that they would get one at a time.
- * A post that continues the one before it is sent right behind that. Any other waits for the earlier ones' answers. That includes a post to
- * another stream, since an epoch folds its streams in the order of their names.
+ * Lets one connection's pipelined posts share an epoch, in their order, and with the answers that they would get one at a time.
+ * A post is sent right behind the earlier ones, and names those of other streams as its {@link Predecessor}s. It waits for their answers
+ * instead if it does not continue its own stream's last post, or if they went to another job.
  */
 final class PostOrder {
-    private static final long NOT_SENT = -1;
+    private record StreamName(int source, String name) {}
 
-    private record Stream(Optional<String> job, String source, String name) {}
+    /** The offsets {@code from} up to {@code to} of a stream. */
+    private record Post(JobId job, StreamName stream, long from, long to, CompletableFuture<Void> answered) {
+        boolean isOpen() {
+            return !answered.isDone();
+        }
+    }
 
     /**
-     * @param sent the offset after the post, once it is on its way
+     * @param sent completes once it and all before it are on their way or refused, with those that had no answer then
      * @param ended completes once it and all before it have their answers
      */
-    private record Progress(@Nullable Stream stream, CompletableFuture<Long> sent, CompletableFuture<Void> ended) {
-        static final Progress NONE = new Progress(
-                null, CompletableFuture.completedFuture(NOT_SENT), CompletableFuture.completedFuture(null));
+    private record Progress(CompletableFuture<List<Post>> sent, CompletableFuture<Void> ended) {
+        static final Progress NONE =
+                new Progress(CompletableFuture.completedFuture(List.of()), CompletableFuture.completedFuture(null));
     }
 
     private Progress last = Progress.NONE;
 
     /** Call in the order of the requests, on the connection's thread. */
-    Turn next(Optional<String> job, Route.SendEvents post) {
-        return new Turn(new Stream(job, post.source(), post.stream()));
+    Turn next() {
+        return new Turn();
     }
 
     /** One post's place on its connection. Any thread. */
     final class Turn {
-        private final Progress own;
+        private final Progress own = new Progress(new CompletableFuture<>(), new CompletableFuture<>());
+        private final CompletableFuture<Void> answered = new CompletableFuture<>();
         private final Progress before;
 
-        private Turn(Stream stream) {
-            own = new Progress(stream, new CompletableFuture<>(), new CompletableFuture<>());
+        private Turn() {
             before = last;
             last = own;
         }
 
-        /** Sends the offsets {@code from} up to {@code to}, when the posts before allow it. */
-        <T> CompletableFuture<T> send(long from, long to, Supplier<CompletableFuture<T>> sending) {
-            Supplier<CompletableFuture<T>> now = () -> {
-                CompletableFuture<T> answer = sending.get();
-                own.sent.complete(to);
-                return answer;
-            };
-            Supplier<CompletableFuture<T>> afterwards = () -> before.ended.thenCompose(_ -> now.get());
-            return before.sent.thenCompose(reached -> reached != from || !Objects.equals(before.stream, own.stream)
-                    ? afterwards.get()
-                    // It may overtake an earlier post that has to be tried again.
-                    : now.get()
-                            .exceptionallyCompose(failure ->
-                                    leftGap(failure) ? afterwards.get() : CompletableFuture.failedFuture(failure)));
+        /** Sends the batch, when the posts before allow it. */
+        CompletableFuture<Reply.Committed> send(Tidetable client, String stream, long from, EventBatch batch) {
+            var post = new Post(
+                    client.jobId(),
+                    new StreamName(batch.source().number(), stream),
+                    from,
+                    from + batch.count(),
+                    answered);
+            return before.sent.thenCompose(sent -> {
+                List<Post> earlier = sent.stream().filter(Post::isOpen).toList();
+                Supplier<CompletableFuture<Reply.Committed>> now = () -> {
+                    var answer = client.send(stream, from, batch.following(() -> predecessors(post, earlier)));
+                    own.sent.complete(
+                            Stream.concat(earlier.stream(), Stream.of(post)).toList());
+                    return answer;
+                };
+                Supplier<CompletableFuture<Reply.Committed>> afterwards =
+                        () -> before.ended.thenCompose(_ -> now.get());
+                if (!canFollow(post, earlier, client)) return afterwards.get();
+                if (earlier.isEmpty()) return now.get();
+                // It may overtake an earlier post that has to be tried again.
+                return now.get()
+                        .exceptionallyCompose(failure ->
+                                leftGap(failure) ? afterwards.get() : CompletableFuture.failedFuture(failure));
+            });
         }
 
         /** Call when the post has its answer, whether it was sent or not. */
         void end() {
-            own.sent.complete(NOT_SENT);
+            answered.complete(null);
+            var _ = before.sent.thenAccept(own.sent::complete);
             var _ = before.ended.thenRun(() -> own.ended.complete(null));
         }
+    }
+
+    private static boolean canFollow(Post post, List<Post> earlier, Tidetable client) {
+        // The flag shows that the upgrade is finalized. The nodes of 0.9.0 know no predecessors.
+        boolean mayName = RevisedRules.holdIn(client.map().catalog());
+        long reached = post.from;
+        for (Post other : earlier) {
+            if (!other.job.equals(post.job)) return false;
+            if (other.stream.equals(post.stream)) reached = other.to;
+            else if (!mayName) return false;
+        }
+        return reached == post.from;
+    }
+
+    /** A post that has its answer is not waited for, since it may have been refused. */
+    private static List<Predecessor> predecessors(Post post, List<Post> earlier) {
+        Map<StreamName, Long> ends = new LinkedHashMap<>();
+        for (Post other : earlier)
+            if (other.isOpen() && other.from < other.to && !other.stream.equals(post.stream))
+                ends.merge(other.stream, other.to, Math::max);
+        return ends.entrySet().stream()
+                .map(end -> new Predecessor(end.getKey().source(), end.getKey().name(), end.getValue()))
+                .toList();
     }
 
     private static boolean leftGap(Throwable failure) {

@@ -7,9 +7,14 @@ import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.Predecessor;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,8 +23,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** P6: a pipeline's posts to one stream share an epoch, and all get the answers that they would get one at a time. */
+/** P6: the posts of one pipeline share an epoch, and get the answers that they would get one at a time. */
 class PipelinedPostsTest {
     private static final int POSTS = 20;
 
@@ -32,8 +39,10 @@ class PipelinedPostsTest {
         gateway.close();
     }
 
-    @Test
-    void allOfOneStreamAreSentBeforeAnyHasCommitted() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, POSTS})
+    void allAreSentBeforeAnyHasCommitted(int streams) throws IOException {
+        finalizeUpgrade();
         AtomicInteger arrived = new AtomicInteger();
         var all = new CompletableFuture<Boolean>().completeOnTimeout(false, 20, TimeUnit.SECONDS);
         gateway.node.interceptor = request -> {
@@ -42,8 +51,9 @@ class PipelinedPostsTest {
             all.join();
             return new Reply.Committed(batch.id(), 2, batch.to(), List.of());
         };
-        String posts =
-                IntStream.range(0, POSTS).mapToObj(n -> post("s", n, "{}")).collect(Collectors.joining());
+        String posts = IntStream.range(0, POSTS)
+                .mapToObj(n -> post("s" + n % streams, n / streams, "{}"))
+                .collect(Collectors.joining());
 
         assertThat(statuses(posts)).hasSize(POSTS).containsOnly(200);
         assertThat(gateway.node.received(Request.Produce.class).subList(0, POSTS))
@@ -52,7 +62,44 @@ class PipelinedPostsTest {
     }
 
     @Test
-    void oneToAnotherStreamCountsAsLagButIsSentOnlyOnceTheOneBeforeHasCommitted() throws IOException {
+    void eachNamesThePostsToOtherStreamsThatAreBeforeIt() throws IOException {
+        finalizeUpgrade();
+        Map<String, List<Predecessor>> named = new ConcurrentHashMap<>();
+        gateway.node.interceptor = request -> {
+            if (!(request instanceof Request.Produce batch)) return null;
+            named.putIfAbsent(
+                    batch.stream() + "@" + batch.from(), batch.options().after());
+            await().until(() -> named.size() == 4);
+            return new Reply.Committed(batch.id(), 2, batch.to(), List.of());
+        };
+
+        assertThat(statuses(post("web", 0, "{}")
+                        + post("app", 0, "{}")
+                        + post("bad", 0, "{")
+                        + post("web", 1, "{}")
+                        + post("tv", 0, "{}")))
+                .containsExactly(200, 200, 400, 200, 200);
+        assertThat(named)
+                .containsEntry("web@0", List.of())
+                .containsEntry("app@0", List.of(new Predecessor(0, "web", 1)))
+                .containsEntry("web@1", List.of(new Predecessor(0, "app", 1)))
+                .containsEntry("tv@0", List.of(new Predecessor(0, "web", 2), new Predecessor(0, "app", 1)));
+    }
+
+    @Test
+    void oneWhosePredecessorWasRefusedIsSentAgainWithoutIt() throws IOException {
+        finalizeUpgrade();
+        gateway.node.interceptor = request -> request instanceof Request.Produce batch
+                        && !batch.options().after().isEmpty()
+                ? new Reply.Refused(batch.id(), Refusal.BUSY, "its predecessor has not come")
+                : null;
+
+        assertThat(statuses(post("web", 5, "{}") + post("app", 0, "{}"))).containsExactly(409, 200);
+    }
+
+    @Test
+    void beforeTheUpgradeIsFinalizedOneToAnotherStreamCountsAsLagButIsSentOnlyOnceTheOneBeforeHasCommitted()
+            throws IOException {
         List<String> committed = new CopyOnWriteArrayList<>();
         AtomicInteger tries = new AtomicInteger();
         gateway.node.interceptor = request -> {
@@ -86,6 +133,12 @@ class PipelinedPostsTest {
     void oneBehindABadPostOrATrueGapIsRefused() throws IOException {
         assertThat(statuses(post("s", 0, "{}") + post("s", 1, "{") + post("s", 2, "{}") + post("s", 1, "{}")))
                 .containsExactly(200, 400, 409, 200);
+    }
+
+    private void finalizeUpgrade() {
+        gateway.node.catalog =
+                RevisedRules.under(Format.CURRENT, gateway.node.catalog).nextVersion();
+        assertThat(gateway.get("/v1/tables").status()).isEqualTo(200);
     }
 
     private static String post(String stream, int offset, String event) {

@@ -2,6 +2,7 @@ package io.tidetable.wire.batch;
 
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
+import java.util.List;
 
 /**
  * What the sender of a {@link io.tidetable.wire.Request.Produce} says about its batch.
@@ -13,6 +14,7 @@ import io.tidetable.wire.codec.Since;
  *     leaves a checksum of its own, and is not applied at all if its overlap cannot be compared.
  * @param passedOn P6: whether it comes from another member's HTTP port. That member speaks for it until it is answered, so nobody need wait
  *     for its stream if the receiver is lost.
+ * @param after the batch waits for these, and may share their epoch. It is refused as busy if they do not come.
  */
 public record BatchOptions(
         BatchKind kind,
@@ -22,32 +24,39 @@ public record BatchOptions(
         boolean finishes,
         boolean standalone,
         @Since(Format.V7) Packing packing,
-        @Since(Format.V8) boolean passedOn) {
+        @Since(Format.V8) boolean passedOn,
+        @Since(Format.V9) List<Predecessor> after) {
     /** Also those of every batch from a client of 0.6.0. */
-    public static final BatchOptions PLAIN =
-            new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, Packing.UNKNOWN, false);
+    public static final BatchOptions PLAIN = new BatchOptions(
+            BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, Packing.UNKNOWN, false, List.of());
 
     public BatchOptions withKind(BatchKind other) {
-        return new BatchOptions(other, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing, passedOn);
+        return new BatchOptions(
+                other, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing, passedOn, after);
     }
 
     public BatchOptions withKafkaFormat(long format) {
-        return new BatchOptions(kind, format, sourceWidth, timeRules, finishes, standalone, packing, passedOn);
+        return new BatchOptions(kind, format, sourceWidth, timeRules, finishes, standalone, packing, passedOn, after);
     }
 
     public BatchOptions withTimeRules(TimeRules rules) {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, rules, finishes, standalone, packing, passedOn);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, rules, finishes, standalone, packing, passedOn, after);
     }
 
     public BatchOptions withStandalone(boolean alone) {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, alone, packing, passedOn);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, alone, packing, passedOn, after);
     }
 
     public BatchOptions asPassedOn() {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing, true);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing, true, after);
+    }
+
+    public BatchOptions following(List<Predecessor> others) {
+        return new BatchOptions(
+                kind, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing, passedOn, others);
     }
 
     public BatchOptions finishing() {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, true, standalone, packing, passedOn);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, true, standalone, packing, passedOn, after);
     }
 }

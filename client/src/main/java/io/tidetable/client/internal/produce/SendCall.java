@@ -12,7 +12,11 @@ import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.BatchOptions;
+import io.tidetable.wire.batch.Predecessor;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one batch. A stream's batches go to one node while it is well, so that they can follow one another closely. */
@@ -20,10 +24,16 @@ public class SendCall extends Call<Reply.Committed> {
     private static final int EXPECTED_INTERVALS = 3;
 
     private final StreamBatch batch;
+    private final Supplier<List<Predecessor>> predecessors;
     private boolean passedOn;
 
     public SendCall(Dispatcher dispatcher, StreamBatch batch) {
+        this(dispatcher, batch, List::of);
+    }
+
+    public SendCall(Dispatcher dispatcher, StreamBatch batch, Supplier<List<Predecessor>> predecessors) {
         super(dispatcher);
+        this.predecessors = predecessors;
         this.batch = batch;
     }
 
@@ -53,7 +63,8 @@ public class SendCall extends Call<Reply.Committed> {
     public Request request(long id) {
         Request.Produce request =
                 batch.request(id, dispatcher.view().topology().cluster()).asStandalone();
-        return passedOn ? request.with(request.options().asPassedOn()) : request;
+        BatchOptions options = request.options().following(predecessors.get());
+        return request.with(passedOn ? options.asPassedOn() : options);
     }
 
     @Override

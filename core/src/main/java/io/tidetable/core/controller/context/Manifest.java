@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * R1: the attempts that an epoch admits. Each continues its stream from the committed offset, and no two overlap.
  *
  * @param attempts in the order of R4
- * @param ranges what those attempts hold
+ * @param ranges what those attempts hold, by stream and offset
  * @param leftBehindNanos for each reporting member, the age of its oldest input that is not admitted
  * @param leftOut the members that offered input which is not admitted
  * @param discarded attempts that lost to another of the same range
@@ -107,7 +107,18 @@ public record Manifest(
             consumed.add(new Decision.Consumed(
                     stream.getKey(), spans, streamState, time, batches, owner.equals(position.owner()) ? "" : owner));
         }
-        return new Manifest(attempts, ranges, consumed, events, leftBehind, leftOut, discarded);
+        Turns turns = Turns.of(ranges, state);
+        if (!turns.blocked().isEmpty())
+            return admitting(
+                    reports, state, admissible.and(range -> !turns.blocked().contains(range)));
+        return new Manifest(
+                turns.order().stream().map(attempts::get).toList(),
+                ranges,
+                consumed,
+                events,
+                leftBehind,
+                leftOut,
+                discarded);
     }
 
     /** R4: the feeds of copies come first, so that all look-ups of an epoch find the same rows, whatever their round. */

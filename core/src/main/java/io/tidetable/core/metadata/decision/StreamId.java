@@ -1,15 +1,20 @@
 package io.tidetable.core.metadata.decision;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.kind.StreamKind;
 
-/** A stream of one source. R4 folds streams in this order, after the feeds of copies. */
+/** A stream of one source. R4 folds streams in this order, after the feeds of copies, unless a batch names predecessors. */
 public record StreamId(int source, String name) implements Comparable<StreamId> {
     /**
      * Whether its batches free memory, and so are taken at the memory limit too. Dead letters that are sent again leave memory as
      * they are taken, and a sink's dead letter lets that sink go on with its backlog.
      */
+    public static StreamId of(Predecessor events) {
+        return new StreamId(events.source(), events.stream());
+    }
+
     public boolean freesMemory(Catalog catalog) {
         return (kind().isResend() || kind() == StreamKind.KAFKA_SINK)
                 && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);

@@ -10,6 +10,7 @@ import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.StreamState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ class ManifestTest {
     private static final Peer A = new Peer("a", 1, "a:1");
     private static final Peer B = new Peer("b", 2, "b:1");
 
-    private static ToController.Range range(String stream, long from, long to, long attempt) {
+    private static ToController.Range range(String stream, long from, long to, long attempt, Predecessor... after) {
         return new ToController.Range(
                 new StreamId(0, stream),
                 new Span(from, to, 0),
@@ -35,7 +36,8 @@ class ManifestTest {
                 BatchKind.EVENTS,
                 StreamState.NONE,
                 StreamTime.NONE,
-                "");
+                "",
+                List.of(after));
     }
 
     private static ToController.Report report(List<ToController.Range> ranges) {
@@ -90,6 +92,31 @@ class ManifestTest {
         assertThat(manifest.attempts())
                 .containsExactly(
                         new ToExecutor.AttemptId(2, 3), new ToExecutor.AttemptId(2, 2), new ToExecutor.AttemptId(1, 1));
+    }
+
+    @Test
+    void aRangeIsFoldedAfterThePredecessorsThatItNames() {
+        Manifest manifest = manifest(
+                List.of(range("web", 0, 1, 1), range("web", 1, 2, 3, new Predecessor(0, "app", 1))),
+                List.of(
+                        range("app", 0, 1, 2, new Predecessor(0, "web", 1)),
+                        range("app", 1, 2, 4, new Predecessor(0, "web", 2)),
+                        range("app", 2, 3, 5)));
+
+        assertThat(manifest.attempts())
+                .extracting(ToExecutor.AttemptId::attempt)
+                .containsExactly(1L, 2L, 3L, 4L, 5L);
+    }
+
+    @Test
+    void aRangeWhosePredecessorIsMissingIsLeftBehindWithAllThatFollowIt() {
+        Manifest manifest = manifest(
+                List.of(range("web", 0, 1, 1), range("zoo", 0, 1, 4, new Predecessor(0, "app", 1))),
+                List.of(range("app", 0, 1, 2, new Predecessor(0, "web", 2)), range("app", 1, 2, 3)));
+
+        assertThat(manifest.attempts()).containsExactly(new ToExecutor.AttemptId(1, 1));
+        assertThat(manifest.consumed()).hasSize(1);
+        assertThat(manifest.leftBehindNanos()).containsEntry(A, 1004L).containsEntry(B, 1003L);
     }
 
     @Test

@@ -54,6 +54,7 @@ class InputBudgetTest {
                 BatchKind.EVENTS,
                 StreamState.NONE,
                 StreamTime.NONE,
-                "");
+                "",
+                List.of());
     }
 }

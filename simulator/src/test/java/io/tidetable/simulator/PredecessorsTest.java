@@ -1,0 +1,90 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.Predecessor;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** R4: a batch is folded after the events that it names, as an HTTP port's pipelined posts do. */
+class PredecessorsTest extends Script {
+    private static final int POSTS = 12;
+
+    /** Their names descend, so that they are posted against the usual order. */
+    private static final List<String> STREAMS = List.of("web", "tv", "app");
+
+    @BeforeEach
+    void begin() {
+        serve();
+    }
+
+    @Test
+    void postsThroughSeveralNodesShareAnEpochAndAreFoldedAsIfSentOneAtATime() {
+        // The last post arrives first.
+        List<List<Reply>> replies = IntStream.range(0, POSTS)
+                .map(n -> POSTS - 1 - n)
+                .mapToObj(n -> ask(world.servers.get(n % STREAMS.size()), inTurn(n, "together", 0)))
+                .toList();
+        within(5, () -> replies.stream().noneMatch(List::isEmpty));
+        assertThat(replies.stream()
+                        .map(reply -> ((Reply.Committed) reply.getFirst()).epoch())
+                        .distinct())
+                .hasSize(1);
+
+        for (int n = 0; n < POSTS; n++)
+            assertThat(answer(leader(), inTurn(n, "apart", POSTS / STREAMS.size())))
+                    .isInstanceOf(Reply.Committed.class);
+        assertThat(trail("together")).isEqualTo(trail("apart"));
+    }
+
+    @Test
+    void aPostWhosePredecessorDoesNotComeIsTurnedBackAndNotApplied() {
+        var refused = (Reply.Refused) answer(leader(), post("app", 0, "t", 2, after("web", 1)));
+        assertThat(refused.reason()).isEqualTo(Refusal.BUSY);
+        assertThat(answer(leader(), post("web", 0, "t", 2))).isInstanceOf(Reply.Committed.class);
+        world.timeline.runFor(2 * SECOND);
+        assertThat(state.stream(new StreamId(move(0).source(), "app")).next()).isZero();
+
+        assertThat(answer(leader(), post("app", 0, "t", 2, after("web", 1)))).isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void postsThatNameEachOtherDoNotWaitForGood() {
+        List<Reply> first = ask(leader(), post("app", 0, "t", 2, after("web", 1)));
+        List<Reply> second = ask(follower(), post("web", 0, "t", 2, after("app", 1)));
+        within(5, () -> !first.isEmpty() && !second.isEmpty());
+
+        assertThat(List.of(first.getFirst(), second.getFirst())).hasOnlyElementsOfType(Reply.Refused.class);
+    }
+
+    /** The nth of the posts that go to the streams by turns, from that offset on. */
+    private Request.Produce inTurn(int n, String target, long start) {
+        Predecessor[] before = IntStream.range(Math.max(0, n - STREAMS.size() + 1), n)
+                .mapToObj(m -> after(STREAMS.get(m % STREAMS.size()), start + m / STREAMS.size() + 1))
+                .toArray(Predecessor[]::new);
+        return post(STREAMS.get(n % STREAMS.size()), start + n / STREAMS.size(), target, 2 + n, before);
+    }
+
+    private Predecessor after(String stream, long to) {
+        return new Predecessor(move(0).source(), stream, to);
+    }
+
+    private Request.Produce post(String stream, long offset, String target, long amount, Predecessor... after) {
+        byte[] event = Ledger.event("e" + amount, ACCOUNT, new Ledger.Key(Ledger.TARGETS, target), amount);
+        var batch = new Request.Produce(0, 0, move(0).source(), stream, offset, offset + 1, 1, event).asStandalone();
+        return batch.with(batch.options().following(List.of(after)));
+    }
+
+    private long trail(String target) {
+        var row = (Reply.Row) read(new Ledger.Key(Ledger.TARGETS, target), state.committed());
+        return Ledger.row(row.row(), 0, row.row().length)[Ledger.TRAIL];
+    }
+}
