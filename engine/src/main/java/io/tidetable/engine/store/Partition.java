@@ -376,7 +376,7 @@ public final class Partition implements Rows {
     public void abort(long epoch) {
         write(() -> {
             sweeps.rules.abort(epoch);
-            for (VersionedTable table : tables) if (table != null) table.abort(epoch);
+            for (VersionedTable table : tables) if (table != null) table.abort(epoch, gate);
             holdsAborted = true;
             if (store.writersSpill(false)) freeAborted();
         });

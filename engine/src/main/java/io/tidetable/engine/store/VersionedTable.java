@@ -2,6 +2,7 @@ package io.tidetable.engine.store;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Gate;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Warmer;
@@ -181,12 +182,12 @@ final class VersionedTable implements HintedTable {
     }
 
     /** Drops the versions of an epoch, if it was the last to write. */
-    void abort(long epoch) {
+    void abort(long epoch, Gate gate) {
         timers.abort();
         sweeper.stepBack(epoch);
         if (current.epoch != epoch) return;
         putBack(current.inSlots, epoch);
-        putBack(takeSaved(current), epoch);
+        putBack(changeBack(takeSaved(current), gate), epoch);
         while (!current.logPages.isEmpty()) limbo.addPage(current.logPages.removeLast());
         sweeper.lookAgain();
     }
@@ -250,7 +251,50 @@ final class VersionedTable implements HintedTable {
         current = next;
     }
 
-    /** A changed version is never changed back: a reader that was copying it meanwhile could not tell. */
+    /**
+     * Copies saved versions back over the rows that were changed in place, and returns the entries that are left for {@link #putBack}.
+     *
+     * <p>Two kinds of reader could be misled. One has been copying a row since before the epoch changed it, and would find the same
+     * stamp at both ends of its copy. The other has seen the aborted stamp, and is about to follow the row's link to the saved version.
+     * So the bytes and then the links change only after a moment at which the partition had no reader.
+     */
+    private Longs changeBack(Longs saved, Gate gate) {
+        if (!gate.hasNoReaders()) return saved;
+        Longs left = new Longs();
+        Longs changed = new Longs();
+        for (int i = 0; i < saved.size(); i++) {
+            if (i % ProbeBatch.SIZE == 0) warmChains(saved, i, Integer.MAX_VALUE);
+            long entry = saved.get(i);
+            int head = headOf(entry);
+            if (head != 0 && copyBack((int) entry, head)) changed.add(KeyIndex.entry(KeyIndex.hash(entry), head));
+            else left.add(entry);
+        }
+        VarHandle.fullFence();
+        boolean unread = gate.hasNoReaders();
+        while (!changed.isEmpty()) {
+            long entry = changed.removeLast();
+            long row = heap.address((int) entry);
+            int copy = Version.previous(row);
+            if (unread) Version.setPrevious(row, Version.previous(heap.address(copy)));
+            else swap(KeyIndex.hash(entry), (int) entry, intoSlot((int) entry, copy));
+        }
+        return left;
+    }
+
+    /** Returns false if the newest version is not simply that saved one with other values. */
+    private boolean copyBack(int saved, int head) {
+        long copy = heap.address(saved);
+        long row = heap.address(head);
+        if (Version.previous(row) != saved || Version.form(copy) != (Version.form(row) | Version.SAVED)) return false;
+        int bytes = layout.get().versionBytes(copy);
+        if (bytes > heap.capacity(head)) return false;
+        Memory.copy(copy + Version.HEADER_BYTES, row + Version.HEADER_BYTES, bytes - Version.HEADER_BYTES);
+        VarHandle.storeStoreFence();
+        Version.setEpoch(row, Version.epoch(copy));
+        return true;
+    }
+
+    /** Replaces that epoch's versions with those before them, which take new slots if they were saved. Readers may be at work. */
     private void putBack(Longs entries, long epoch) {
         Longs heads = new Longs();
         while (!entries.isEmpty()) {
