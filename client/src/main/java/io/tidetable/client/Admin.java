@@ -123,6 +123,11 @@ public interface Admin {
     /** A paused job refuses events as busy, reads no Kafka topic and fires no timer. Reads and updates go on. */
     void setPaused(boolean paused);
 
+    /** Pauses the job, and has it refuse updates as busy too. A backup that starts afterwards holds every acknowledged update. */
+    default void pauseWithUpdates() {
+        throw new UnsupportedOperationException(getClass().getName() + " lacks pauseWithUpdates");
+    }
+
     /** Lists those names as a named job's. That job's processes call this by themselves. */
     void claimNames(long job, JobNames names);
 

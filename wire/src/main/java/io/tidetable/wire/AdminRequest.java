@@ -110,9 +110,17 @@ public sealed interface AdminRequest extends Request.ForController {
     @Since(Format.V8)
     record StartWithout(long id, long job, List<String> nodes) implements AdminRequest {}
 
-    /** Sets or clears {@link JobSpec#PAUSED}. */
+    /**
+     * Sets or clears {@link JobSpec#PAUSED}.
+     *
+     * @param updates whether a pause sets {@link JobSpec#UPDATES_PAUSED} too. Only a resume clears that.
+     */
     @Tag(0x6a11)
-    record Pause(long id, boolean paused) implements AdminRequest {}
+    record Pause(long id, boolean paused, @Since(Format.V9) boolean updates) implements AdminRequest {
+        public Pause(long id, boolean paused) {
+            this(id, paused, false);
+        }
+    }
 
     /**
      * Lists a named job, which the nodes then start with that first version.

@@ -20,6 +20,9 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
     /** While a job has this parameter, it takes no events, reads no Kafka topic and fires no timer. Reads and updates go on. */
     public static final Parameter PAUSED = new Parameter("tidetable.paused", "true");
 
+    /** While a paused job has this parameter too, it takes no updates either, so its rows stay as a backup has them. */
+    public static final Parameter UPDATES_PAUSED = new Parameter("tidetable.updates-paused", "true");
+
     /** Lets the job main have native code, whose crash ends the node's process. Every job takes it. */
     public static final Parameter NATIVE_CODE = new Parameter("tidetable.native-code", "true");
 
@@ -36,10 +39,31 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
                 && Set.copyOf(withPaused(false).parameters).equals(Set.copyOf(other.withPaused(false).parameters));
     }
 
+    public boolean pausesUpdates() {
+        return parameters.contains(UPDATES_PAUSED) && paused();
+    }
+
+    /** Whether a pause is what sets the parameter of that name. */
+    public static boolean isOfPause(String name) {
+        return name.equals(PAUSED.name()) || name.equals(UPDATES_PAUSED.name());
+    }
+
+    /** The job with no pause, or with one that lets updates through. */
     public JobSpec withPaused(boolean paused) {
-        Stream<Parameter> others =
-                parameters.stream().filter(parameter -> !parameter.name().equals(PAUSED.name()));
-        return new JobSpec(jar, (paused ? Stream.concat(others, Stream.of(PAUSED)) : others).toList());
+        return withPause(paused ? Stream.of(PAUSED) : Stream.empty());
+    }
+
+    public JobSpec withUpdatesPaused() {
+        return withPause(Stream.of(PAUSED, UPDATES_PAUSED));
+    }
+
+    public JobSpec pausedLike(JobSpec other) {
+        return other.pausesUpdates() ? withUpdatesPaused() : withPaused(other.paused());
+    }
+
+    private JobSpec withPause(Stream<Parameter> pause) {
+        Stream<Parameter> others = parameters.stream().filter(parameter -> !isOfPause(parameter.name()));
+        return new JobSpec(jar, Stream.concat(others, pause).toList());
     }
 
     /** Present while a restore is loading this job's tables. */

@@ -70,11 +70,19 @@ public final class JobCommand {
         }
     }
 
-    @Command(name = "pause", description = "Has a job take no events and fire no timers. Reads and updates go on.")
+    @Command(
+            name = "pause",
+            description = "Has a job take no events and fire no timers. Reads go on, and by default so do updates.")
     static final class Pause extends OnNamedJob {
+        @Option(
+                names = "--updates",
+                description = "Refuse updates too, so that the next backup holds all that were acknowledged.")
+        private boolean updates;
+
         @Override
         public void run(Tidetable client) {
-            client.jobs().pause(name);
+            if (updates) client.job(name).admin().pauseWithUpdates();
+            else client.jobs().pause(name);
             reportState(JobStatus.PAUSED);
         }
     }

@@ -7,6 +7,7 @@ import io.tidetable.node.jobs.FirstJob;
 import io.tidetable.tools.backup.BackupAddress;
 import io.tidetable.tools.backup.BackupData;
 import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupParts;
 import io.tidetable.tools.backup.BackupSinks;
 import io.tidetable.tools.backup.BackupStreams;
 import io.tidetable.tools.backup.FollowersAhead;
@@ -72,6 +73,12 @@ public final class RestoreCommand extends DataCommand {
             description = "Restore although this job may get some records of its upstream a second time.")
     private List<String> repeatsAccepted = new ArrayList<>();
 
+    @Option(
+            names = "--accept-lost-updates",
+            description =
+                    "Restore a paused job into another number of partitions, although it went on taking updates after the backup.")
+    private boolean acceptsLostUpdates;
+
     @Mixin
     private RestoredSecrets secrets = new RestoredSecrets();
 
@@ -128,6 +135,7 @@ public final class RestoreCommand extends DataCommand {
             for (JobBackup backup : backups) {
                 if (states.getOrDefault(backup.name(), RestoreTarget.State.EMPTY) != RestoreTarget.State.EMPTY)
                     continue;
+                if (!acceptsLostUpdates && exists(cluster, backup)) refuseOpenMove(cluster.job(backup.name()), backup);
                 new FollowersAhead(cluster, backup).refuseUnless(together, repeatsAccepted);
                 new UpstreamsBehind(cluster, backup).refuseUnless(all, together, repeatsAccepted);
             }
@@ -161,6 +169,22 @@ public final class RestoreCommand extends DataCommand {
         } finally {
             for (BackupData each : data) each.close();
         }
+    }
+
+    /** A paused job that gets other partitions is being moved. Its old cluster may then be running, and acknowledging updates. */
+    private static void refuseOpenMove(Tidetable job, JobBackup backup) throws IOException {
+        JobSpec saved = backup.spec();
+        if (!saved.paused() || saved.pausesUpdates() || !backup.manifest().hasParts()) return;
+        int partitions = BackupParts.read(backup.folder()).partitions();
+        if (partitions != job.map().owners().size())
+            throw new IOException(
+                    ("job '%s' would go from %d to %d partitions, but its pause let updates through, so those after the backup would be"
+                                    + " lost. Nothing has changed. Run 'job pause %1$s --updates' on the old cluster, and take another"
+                                    + " backup. If no update has come since, or that cluster is gone, add --accept-lost-updates")
+                            .formatted(
+                                    backup.name(),
+                                    partitions,
+                                    job.map().owners().size()));
     }
 
     /** A job that is refused must not keep the others closed. */

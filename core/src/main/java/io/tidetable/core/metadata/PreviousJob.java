@@ -30,6 +30,6 @@ record PreviousJob(
     Optional<JobSpec> inPlaceOf(JobSpec running) {
         if (!exists) return Optional.empty();
         byte[] jar = spec.jar().length == 0 ? running.jar() : spec.jar();
-        return Optional.of(new JobSpec(jar, spec.parameters()).withPaused(running.paused()));
+        return Optional.of(new JobSpec(jar, spec.parameters()).pausedLike(running));
     }
 }

@@ -80,6 +80,7 @@ public final class Updates {
     // As of the start of the updates that are being taken.
     private long now;
     private boolean leaseHeld;
+    private boolean paused;
 
     @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
     private long sink;
@@ -133,6 +134,7 @@ public final class Updates {
     private void readClock() {
         now = context.now();
         leaseHeld = lease.held();
+        paused = state.job().spec().pausesUpdates();
     }
 
     /** An update follows several references that miss the cache. In short loops, those of different updates overlap. */
@@ -230,6 +232,8 @@ public final class Updates {
             update.refuse(
                     Refusal.UNAVAILABLE,
                     "the request id names epoch " + request.birth() + ", which this node has not reached");
+        } else if (paused) {
+            update.refuse(Refusal.BUSY, "no updates are taken, because the job is paused with --updates");
         } else if (logs.pending().weight() >= context.tuning().pendingUpdateBytes()) {
             update.refuse(Refusal.BUSY, "too many updates are waiting for an epoch");
         } else if (context.host().heapExhausted()) {

@@ -196,7 +196,7 @@ public final class Definition implements JobBuilder {
                             || name.startsWith(PLATFORM_PARAMETERS)
                             || name.equals(JobSpec.RESTORING)
                             || name.equals(JobSpec.NATIVE_CODE.name())
-                            || name.equals(JobSpec.PAUSED.name()),
+                            || JobSpec.isOfPause(name),
                     "the job has no parameter '" + name + "'; it has " + askedFor);
         require(mayBeEmpty || !all(DeclaredTable.class).isEmpty(), "the job declares no table");
         for (DeclaredFlow flow : deadEnds)

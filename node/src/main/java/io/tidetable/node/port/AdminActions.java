@@ -29,6 +29,7 @@ final class AdminActions {
             case AdminRequest.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
             case AdminRequest.GetJob _ -> "fetch the job";
             case AdminRequest.RollBack back -> back.undo() ? "undo the job's rollback" : "roll the job back";
+            case AdminRequest.Pause pause when pause.updates() -> "pause the job and its updates";
             case AdminRequest.Pause pause -> pause.paused() ? "pause the job" : "resume the job";
             case AdminRequest.AddJob add -> "add job " + printable(add.job().name());
             case AdminRequest.StartWithout start -> "start job number " + start.job() + " without some nodes";

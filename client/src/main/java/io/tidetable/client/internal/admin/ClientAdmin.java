@@ -130,6 +130,11 @@ public final class ClientAdmin implements Admin {
     }
 
     @Override
+    public void pauseWithUpdates() {
+        change(id -> new AdminRequest.Pause(id, true, true), DEPLOY_TIMEOUT);
+    }
+
+    @Override
     public void claimNames(long job, JobNames names) {
         // Claims may arrive in any order, so they need no ticket.
         send(

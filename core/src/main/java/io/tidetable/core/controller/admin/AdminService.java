@@ -148,7 +148,7 @@ public final class AdminService {
             case AdminRequest.Deploy deploy -> deploys.deploy(call, deploy.deployment());
             case AdminRequest.RestoreJob restore -> deploys.restore(call, restore);
             case AdminRequest.RollBack back -> deploys.rollBack(call, back);
-            case AdminRequest.Pause pause -> deploys.pause(call, pause.paused());
+            case AdminRequest.Pause pause -> deploys.pause(call, pause);
             case AdminRequest.AddJob add -> directory.add(call, add);
             case AdminRequest.ChangeJob change -> directory.change(call, change.change());
             case AdminRequest.StartWithout start -> directory.startWithout(call, start);

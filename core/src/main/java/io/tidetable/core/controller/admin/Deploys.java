@@ -22,6 +22,7 @@ import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.OutputFloors;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -54,7 +55,7 @@ final class Deploys {
                 new ParameterChange(running.spec().parameters(), asked.job().parameters(), asked.droppedParameters());
         var given = new JobSpec(jar, change.result());
         // A pause is stored as a parameter, but only a resume ends it, whatever parameters the deploy drops.
-        JobSpec job = running.spec().paused() ? given.withPaused(true) : given;
+        JobSpec job = running.spec().paused() ? given.pausedLike(running.spec()) : given;
         Optional<String> undated = UndatedWatches.problem(context.state(), asked.changesSince());
         if (undated.isPresent()) call.refuse(undated.get());
         else if (asked.basis() != Deployment.ANY_VERSION && asked.basis() != running.number())
@@ -101,13 +102,18 @@ final class Deploys {
     }
 
     /** The job is not tried first: it stays as it is, and may be paused because it fails. */
-    void pause(AdminCall call, boolean paused) {
+    void pause(AdminCall call, AdminRequest.Pause asked) {
         JobVersion running = context.state().job();
-        if (running.spec().restoring().isPresent()) call.refuse("a restore of the job has not finished");
-        else if (running.spec().paused() == paused) call.done();
+        JobSpec job = running.spec();
+        boolean updates = asked.paused() && asked.updates();
+        if (job.restoring().isPresent()) call.refuse("a restore of the job has not finished");
+        else if (updates && !RevisedRules.holdIn(running.catalog()))
+            call.refuse("nodes of an earlier release would still take updates. First run: upgrade finalize");
+        else if (updates ? job.pausesUpdates() : job.paused() == asked.paused()) call.done();
         else
             call.propose(new Decision.Deploy(
-                    running.spec().withPaused(paused), running.catalog().nextVersion()));
+                    updates ? job.withUpdatesPaused() : job.withPaused(asked.paused()),
+                    running.catalog().nextVersion()));
     }
 
     void restore(AdminCall call, AdminRequest.RestoreJob restore) {

@@ -87,7 +87,8 @@ public final class StatusReporter {
         if (!fresh)
             all.add(Problem.Code.STALE.fault("input is more than two intervals behind, so reads are marked stale"));
         if (state.job().spec().paused())
-            all.add(Problem.Code.JOB.note("the job is paused, and takes no events until you run: job resume"));
+            all.add(Problem.Code.JOB.note("the job is paused, and takes no %s until you run: job resume"
+                    .formatted(state.job().spec().pausesUpdates() ? "events or updates" : "events")));
         all.addAll(otherProblems);
         JobView view = job.view(
                         heartbeats.values().stream().map(ToController.Heartbeat::job),
