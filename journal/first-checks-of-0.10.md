@@ -8,7 +8,7 @@ Models that had not written the code did all of these, on a crowded machine of 3
 | --- | --- | --- |
 | the core and the clients | A Java watch gave an old read, and lost a change after a timeout. Both are fixed. | 397,000 records under 91 faults, on five nodes. The checker caught 14 of 14 falsified answers. The load was light. |
 | the operator's tools and Kafka | Five, all without a fault: three in renamed or dropped fields, one in `import`, and one in `erase --resume`, which is only partly fixed. | Chained restores, controller kills during six commands, and 121 variants of files. |
-| the limits | [Streams' states can fill the heap](bugs/limits-stream-states-end-all-nodes.md), and [a long interval freezes an idle watermark](bugs/limits-long-interval-freezes-idle-watermark.md). Both are open. | Extreme shapes of job. The final rows of its runs under faults were not compared. |
+| the limits | [Streams' states can fill the heap](bugs/limits-stream-states-end-all-nodes.md), and [a long interval freezes an idle watermark](bugs/limits-long-interval-freezes-idle-watermark.md). Both were left open at first. | Extreme shapes of job. The final rows of its runs under faults were not compared. |
 
 All of these finds came from reading the code behind a promise, and none from random faults.
 

@@ -1,21 +1,20 @@
-# limits-long-interval-freezes-idle-watermark (open)
+# A long interval froze an idle watermark
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/limits-long-interval-freezes-idle-watermark) shows it.
+Found by a model testing the limits of 0.9.0.
 
-Kind: old answers that are not marked stale, for as long as the source is quiet. It takes no fault, only a documented setting (`interval`, "from 10 ms to 60 s").
+**Shows:** with `--interval 11s`, a source with `advanceWhenIdle(15 s)` fell silent. 130 s later an acknowledged event was still not folded, and a window of 20 s had not fallen. Reads were not marked. At an interval of 15 s, `waitForStreams(5 s)` took 75 to 89 s.
 
-Promise: T11, "Once the source has had no event and no backlog for that long, the watermark moves on" (docs/event-time.md). N1, a window's fields fall without events. T10, the waits of ten seconds and a minute.
+**Cause:** the clock's fold judged the gap between two ticks by two constants. It counted at most 1 s as silence, and took over 10 s for an outage. A tick comes once an epoch, and the fold does not know the interval. The same constants made [a short outage count as silence](time-short-outage-counts-as-idle.md).
 
-Trigger: `--interval 11s` or more, and a source with `advanceWhenIdle` that falls silent.
+| option | verdict |
+| --- | --- |
+| Refuse long intervals for jobs in event time. | A documented setting would stop working. |
+| Give the fold the interval. | The interval can change at a restart, so a replay would write other rows. |
+| Learn the usual gap from the last ticks. | It needs a field in the clock's row, and overload would pass for the usual. |
+| **The live epoch judges the gap, and tells the clock by a report.** | Chosen. Reports are in lineage. |
 
-Seen, 3 of 3 on `dev` (twice at 11 s, once at 15 s); the control at 9 s passes in 37 s. 130 s after the last event, with `advanceWhenIdle(15 s)`, an acknowledged event was still not folded, and a window of 20 s still showed 2 plays.
+**Fix:** a tick may count 1 s or two intervals, whichever is longer. After a longer gap, a `GAP` report takes the rest off every wait, and the tick then counts all that is left. At the default interval nothing changes unless the cluster stands still. The fix takes effect when the upgrade is finalized.
 
-Reads had `stale: false`, and `status` was healthy. `run --cluster` uses five nodes.
+**A trap:** a tick ages every stream, also one that has just given events. Counting a whole interval of 15 s against a wait of 10 s would forget each live stream at once, and make the slower ones late. So only the first second counts before the tick's decisions, and the rest after them.
 
-Cause (read; the threshold between 9 and 11 s fits it): `SourceWatermark.tick` (engine/watermark/SourceWatermark.java:403) takes any gap of over `OUTAGE_MILLIS` (10 s, :68) between two ticks for an outage, and starts the idle wait again. A tick comes once an epoch, so every tick is an outage.
-
-Same mistake elsewhere:
-
-- `MAX_TICK_MILLIS` (:45, :368) counts at most 1 s of silence in an epoch. So above an interval of 1 s every wait for a stream is multiplied by the interval in seconds. Seen once: `waitForStreams(5 s)` took 75 to 89 s at an interval of 15 s. The minute for a silent stream would be an hour at 60 s.
-
-- `endsOutage` (:179) uses `OUTAGE_MILLIS` too (read only).
+**Test:** `GapsBetweenEpochsTest`, and [the script](../../bugs/replaced/limits-long-interval-freezes-idle-watermark).

@@ -1,13 +1,15 @@
-# time-short-outage-counts-as-idle (open)
+# A short outage counted as a source's silence
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/time-short-outage-counts-as-idle) shows it.
+Found by a model testing event time in 0.9.0.
 
-**Kind:** broken promise: events that are in order are refused as late, and timers and windows move on early. Nothing acknowledged is lost.
+**Shows:** a source has `advanceWhenIdle(5 s)`, and the server is down for 6 s. The watermark jumped over the outage, and the live sender's next event was refused as late. After an outage of 14 s it was taken.
 
-**Promise:** "After an outage or a restore, the wait starts anew" (`EventTime.advanceWhenIdle`); "Silence counts only while the cluster runs" (`EventTime`).
+**Cause:** the idle wait started anew only after a gap of over 10 s between ticks. A shorter gap counted in full.
 
-**Trigger:** a source has `advanceWhenIdle(5 s)`. The server is killed while its sender is live, and is back after 6 s. The watermark at once jumps over the outage, and the event that the sender could not deliver gets 422 `late`. After an outage of 14 s (`--control`) the same event is taken. It needs an idle time that an outage of under ten seconds, with the silence before it, can reach.
+**Fix:** the [report of a gap](limits-long-interval-freezes-idle-watermark.md) lengthens the idle wait by the time in which the cluster stood still. A gap of over three of the longest ticks, which is 3 s by default, starts the wait anew.
 
-**How often:** every run, on `dev`. Five nodes were not tried.
+**Rejected:** starting anew after every gap of over 1 s. Bulk input makes epochs of up to four intervals, so the watermark of another, idle source would stand still for the whole load.
 
-**Cause (read):** engine/src/main/java/io/tidetable/engine/watermark/SourceWatermark.java:68, 179 and 219 start the idle wait anew only after a gap of over `OUTAGE_MILLIS`, 10 s. A shorter gap counts in full, although line 44 limits it for the streams' own silence.
+**Cost:** after a failover of over 3 s, a source that was already idle waits for its duration once more, as `advanceWhenIdle` promises for an outage.
+
+**Test:** `GapsBetweenEpochsTest`, and [the script](../../bugs/replaced/time-short-outage-counts-as-idle).

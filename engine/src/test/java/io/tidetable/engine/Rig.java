@@ -68,6 +68,7 @@ final class Rig implements AutoCloseable {
     List<EpochRun.StreamHash> holds = List.of();
     List<EpochRun.StreamHash> finished = List.of();
     boolean afterStop;
+    long intervalMillis;
     long timersMillis = Long.MAX_VALUE;
     CopyNews copies = CopyNews.NONE;
     ShuffleBudget shuffleBudget = ShuffleBudget.UNLIMITED;
@@ -196,6 +197,7 @@ final class Rig implements AutoCloseable {
             runs.add(program.begin(opened, time(opened), tasks, routing, workers));
             runs.getLast().inform(new TimeNews(holds, finished, afterStop, timersMillis));
             runs.getLast().inform(copies);
+            runs.getLast().pace(intervalMillis);
             if (tellsParent) runs.getLast().succeed(time(committed));
             runs.getLast().limit(shuffleBudget, memoryBytes, spill);
             if (memoryBytes != Long.MAX_VALUE) runs.getLast().listen(new Sections());

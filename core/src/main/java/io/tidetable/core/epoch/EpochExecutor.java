@@ -116,6 +116,7 @@ public final class EpochExecutor {
             lineage = new EpochLineage(context, open.epoch(), rounds, updates, groups, sender, rows);
             work.listen(lineage);
             work.inform(open.time());
+            work.pace(TimeUnit.NANOSECONDS.toMillis(context.state().intervalNanos()));
             work.inform(FeedGate.newsOf(context.state()));
             work.succeed(context.state().recent(1).getFirst().timeMillis());
             work.limit(open.shuffleBudget(), context.tuning().shuffleBytes(), spill);

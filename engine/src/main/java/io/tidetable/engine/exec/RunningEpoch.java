@@ -139,6 +139,11 @@ final class RunningEpoch implements EpochRun {
     }
 
     @Override
+    public void pace(long intervalMillis) {
+        timers.intervalMillis = intervalMillis;
+    }
+
+    @Override
     public void succeed(long parentMillis) {
         timers.parentMillis = parentMillis;
         if (!program.plan.rowsMayExpire()) return;

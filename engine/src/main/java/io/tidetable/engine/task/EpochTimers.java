@@ -45,6 +45,9 @@ public final class EpochTimers {
     /** Set before the first round. */
     public TimeNews news = TimeNews.NONE;
 
+    /** The cluster's interval, or 0 if nobody has said it. */
+    public long intervalMillis;
+
     /** The batch time of the last epoch that committed. Set before the first round. */
     public long parentMillis = Long.MAX_VALUE;
 

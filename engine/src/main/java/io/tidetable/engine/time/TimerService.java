@@ -85,12 +85,18 @@ public final class TimerService {
 
     /** The clocks tick among the timers on batch time. The streams that they leave far ahead go to the controller. */
     private void fireWithClocks(TaskState task, TaskTimers timers) {
-        for (Timing.Clock clock : timing.clocks())
-            if (clock.row().endsOutage(rowOf(clock, task), task.timeMillis, timers.epoch.news.afterStop()))
+        long intervalMillis = timers.epoch.intervalMillis;
+        for (Timing.Clock clock : timing.clocks()) {
+            if (clock.row()
+                    .endsOutage(rowOf(clock, task), task.timeMillis, intervalMillis, timers.epoch.news.afterStop()))
                 tellClocks(
                         task,
                         List.of(new EpochRun.StreamHash(clock.inlet(), SourceWatermark.OUTAGE_STREAM)),
                         SourceWatermark.Report.PROGRESS);
+            clock.row()
+                    .gapReport(rowOf(clock, task), task.timeMillis, intervalMillis)
+                    .ifPresent(gap -> tell(task, clock, gap));
+        }
         tellClocks(task, timers.epoch.news.behind(), SourceWatermark.Report.PROGRESS);
         List<Map<Long, Long>> streams = timing.clocks().stream()
                 .map(clock -> clock.row().streamsIn(rowOf(clock, task)))
@@ -159,12 +165,15 @@ public final class TimerService {
                 .orElseThrow();
         long before = clock.row().timeIn(rowOf(clock, task));
         if (reached <= before) return false;
-        Slots report = new Slots(plan.stages().get(clock.stage()).input());
-        made.add(
-                clock.stageOf(SourceWatermark.Report.PROGRESS),
-                StreamProgress.fill(report, 0, TimeReport.START.of(reached)));
-        made.fold(task, 0);
+        tell(task, clock, TimeReport.START.of(reached));
         return clock.row().timeIn(rowOf(clock, task)) > before;
+    }
+
+    /** Gives the clock a {@link TimeReport} that comes from no stream. */
+    private void tell(TaskState task, Timing.Clock clock, long timeReport) {
+        Slots report = new Slots(plan.stages().get(clock.stage()).input());
+        made.add(clock.stageOf(SourceWatermark.Report.PROGRESS), StreamProgress.fill(report, 0, timeReport));
+        made.fold(task, 0);
     }
 
     /** The clocks' rows all have one key. */

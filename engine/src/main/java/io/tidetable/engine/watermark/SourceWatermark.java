@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,14 @@ public final class SourceWatermark {
     /** A stream holds the clock this long after the last word of its backlog, since no node speaks for it while it changes nodes. */
     private static final long AFTER_BACKLOG_MILLIS = 3000;
 
-    /** A tick counts as no more silence than this, so that an outage does not make every stream look idle. */
+    /**
+     * A tick counts as no more silence than this, or than two intervals, so that an outage does not make every stream look idle. The rest
+     * of a longer gap between two ticks is time in which the cluster stood still.
+     */
     private static final long MAX_TICK_MILLIS = 1000;
+
+    /** A gap of so many of the longest ticks is an outage to the senders of a source that advances when idle. */
+    private static final int TICKS_OF_SHORT_OUTAGE = 3;
 
     /** A stream is ahead once it leads the slowest by this much. Live streams are closer, so they do not wait for each other. */
     public static final long AHEAD_MILLIS = 10_000;
@@ -189,13 +196,34 @@ public final class SourceWatermark {
      *
      * @param afterStop whether there has been an outage that batch time may not show
      */
-    public boolean endsOutage(RowView row, long timeMillis, boolean afterStop) {
+    public boolean endsOutage(RowView row, long timeMillis, long intervalMillis, boolean afterStop) {
         if (row.timer(tick) == 0) return idleness != null && row.get(newest) > 0;
         if (awaitsInput(row)) return false;
         if (afterStop) return true;
-        return timeMillis - row.timer(tick) > OUTAGE_MILLIS
+        return timeMillis - row.timer(tick) > OUTAGE_MILLIS - MAX_TICK_MILLIS + longestTick(intervalMillis)
                 && unpack(row).stream()
                         .noneMatch(stream -> stream.silentMillis() == 0 || stream.silentMillis() == -extraMillis);
+    }
+
+    /** What the clock must be told before it ticks at that time, if its last tick is longer ago than a tick may count. */
+    public OptionalLong gapReport(RowView row, long timeMillis, long intervalMillis) {
+        long longest = longestTick(intervalMillis);
+        return revised && row.timer(tick) != 0 && timeMillis - row.timer(tick) > longest
+                ? OptionalLong.of(TimeReport.GAP.of(longest))
+                : OptionalLong.empty();
+    }
+
+    private static long longestTick(long intervalMillis) {
+        return Math.max(MAX_TICK_MILLIS, 2 * intervalMillis);
+    }
+
+    /** Takes the time in which the cluster stood still off every wait. A tick counts all time since its timer. */
+    private void skipGap(Row row, long longestTickMillis, long now) {
+        long gap = now - row.timer(tick);
+        row.setTimer(tick, now - longestTickMillis);
+        if (idleness == null) return;
+        if (gap > TICKS_OF_SHORT_OUTAGE * longestTickMillis) idleness.waitAgain(row, now);
+        else idleness.waitLonger(row, gap - longestTickMillis, now);
     }
 
     /** Whether input has just started with one stream, and the clock waits only in case others follow. */
@@ -231,6 +259,11 @@ public final class SourceWatermark {
 
     public KeyedFlow.Fold foldOf(Report kind) {
         return (report, row, context) -> {
+            long number = report.get(reportedTime);
+            if (TimeReport.GAP.isKindOf(number)) {
+                skipGap(row, TimeReport.GAP.timeIn(number), context.timeMillis());
+                return;
+            }
             makeRoom(row);
             if (idleness != null && kind != Report.FINISHED) {
                 if (report.get(reportedStream) == OUTAGE_STREAM) idleness.waitAgain(row, context.timeMillis());
@@ -393,26 +426,32 @@ public final class SourceWatermark {
 
     /** The fold of the timer, which works out the clock. */
     public void tick(Tuple firing, Row row, Context context) {
-        long passed = Math.min(context.timeMillis() - firing.get(tick.time()), MAX_TICK_MILLIS);
+        long gap = context.timeMillis() - firing.get(tick.time());
+        long passed = Math.min(gap, MAX_TICK_MILLIS);
+        // The rest of a long interval counts only after this tick's decisions. Otherwise it could use up the whole wait
+        // for a stream that has just given events.
+        long rest = revised ? gap - passed : 0;
         boolean awaitsInput = awaitsInput(row);
         WatermarkStreams known = read(row);
         List<Entry> doubted = new ArrayList<>();
         for (Entry leap : known.leaps.values()) {
             if (leap.silentMillis() < (known.backlogs.contains(leap.id()) ? LEAP_PATIENCE_MILLIS : 0))
-                doubted.add(leap.silentFor(passed));
+                doubted.add(leap.silentFor(passed + rest));
             else known.believe(leap);
         }
         // A partition cannot return from a jump before its reader is back from the outage.
+        boolean awaitsReader = awaitsInput && !known.backlogs.isEmpty();
         List<Jump> real = known.believeJumps(
-                awaitsInput && !known.backlogs.isEmpty() ? 0 : Math.max(0, passed),
-                jump -> jump.ageMillis() >= waitMillis(jump, known, row));
+                awaitsReader ? 0 : Math.max(0, passed), jump -> jump.ageMillis() >= waitMillis(jump, known, row));
+        if (rest > 0 && !awaitsReader) known.believeJumps(rest, _ -> false);
         if (known.jumps.newestCounted() > row.get(newest)) row.set(newest, known.jumps.newestCounted());
         if (known.tookJumpBack) row.set(newest, known.newest());
         for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);
         for (Jump jump : real) follow(jump, known.leading, row);
         known.leading.update(known.streams.values(), row.get(newest), known.leaps.keySet(), latenessMillis);
+        Predicate<Entry> isExcused = stream -> awaitsInput && stream.newest() > 0;
         List<Entry> heard = known.streams.values().stream()
-                .map(stream -> awaitsInput && stream.newest() > 0 ? stream : stream.silentFor(passed))
+                .map(stream -> isExcused.test(stream) ? stream : stream.silentFor(passed))
                 .filter(stream -> stream.silentMillis() < patienceMillis)
                 .collect(Collectors.toCollection(ArrayList::new));
         known.contested.keepOnly(heard.stream().map(Entry::id).collect(Collectors.toSet()));
@@ -420,6 +459,7 @@ public final class SourceWatermark {
         slowest = Math.min(
                 slowest, known.leading.leftBehind(row.get(time), latenessMillis).orElse(slowest));
         if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
+        if (rest > 0) heard.replaceAll(stream -> isExcused.test(stream) ? stream : stream.silentFor(rest));
         List<Entry> kept = new ArrayList<>(awaitsInput && !heard.isEmpty() ? List.of(OUTAGE) : List.of());
         kept.addAll(known.leading.entries());
         heard.addAll(known.jumps.entries());
@@ -428,8 +468,7 @@ public final class SourceWatermark {
         kept.addAll(heard);
         row.set(streams, pack(kept));
         if (idleness != null) {
-            if (context.timeMillis() - firing.get(tick.time()) > OUTAGE_MILLIS)
-                idleness.waitAgain(row, context.timeMillis());
+            if (!revised && gap > OUTAGE_MILLIS) idleness.waitAgain(row, context.timeMillis());
             long presumed = idleness.presumedTime(row, row.get(newest), context.timeMillis()) - latenessMillis;
             if (presumed > row.get(time)) row.set(time, presumed);
         } else if (heardAtPosition >= 0) {

@@ -48,7 +48,10 @@ public enum TimeReport {
     UNCOUNTED,
 
     /** The time that a table had reached when a deploy made it wait for this clock too. It comes from no stream. */
-    START;
+    START,
+
+    /** The cluster has stood still since the last tick. In place of a time, how much of the gap counts as silence. */
+    GAP;
 
     private static final List<TimeReport> ALL = List.of(values());
     private static final long MAX_TIME = 1L << 50;
@@ -64,8 +67,12 @@ public enum TimeReport {
         return report - zero;
     }
 
+    boolean isKindOf(long report) {
+        return report >= zero && report <= zero + MAX_TIME;
+    }
+
     static Optional<TimeReport> kindOf(long report) {
-        for (TimeReport kind : ALL) if (report >= kind.zero && report <= kind.zero + MAX_TIME) return Optional.of(kind);
+        for (TimeReport kind : ALL) if (kind.isKindOf(report)) return Optional.of(kind);
         return Optional.empty();
     }
 }

@@ -29,6 +29,11 @@ public final class Idleness {
         row.set(waitsSince, now);
     }
 
+    /** The cluster has stood still for that long, which was no silence of the senders. */
+    public void waitLonger(Row row, long millis, long now) {
+        row.set(waitsSince, Math.min(now, row.get(waitsSince) + millis));
+    }
+
     /** The time that an event of an idle source would have now, or 0 if the source is not idle. */
     public long presumedTime(Row row, long newestEventMillis, long now) {
         if (row.get(heardAt) == 0) heard(row, now);

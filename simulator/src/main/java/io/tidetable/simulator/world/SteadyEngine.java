@@ -317,6 +317,11 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public void pace(long intervalMillis) {
+            real.pace(intervalMillis);
+        }
+
+        @Override
         public void succeed(long parentMillis) {
             real.succeed(parentMillis);
         }

@@ -146,6 +146,9 @@ public interface EpochRun {
      */
     void succeed(long parentMillis);
 
+    /** Before the first round: the cluster's interval, by which a watermark tells an outage from the usual gap between epochs. */
+    void pace(long intervalMillis);
+
     /**
      * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must
      * be folded. Empty ones must be there too, since a block's place ranks its records on every node (R4). Later rounds get
