@@ -72,6 +72,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Ways in which the cluster stopped for good](permanent-stops.md). Ways in which 0.6.0 stopped for good, and their fixes.
 - [Who decides that a machine is needed](who-needs-a-machine.md). One function of all jobs' statuses serves drains, retirements, health and handovers.
 - [A lead that lapses](a-lead-that-lapses.md). A controller that hangs or hears nobody loses its role.
+- [One fault, one fence](one-fault-one-fence.md). No slow node is fenced in the aftermath of another's failover.
 - [Telling a sick machine from a job that hangs](stuck-workers.md). One node with a stuck worker is fenced, and no more.
 
 ## Storage and memory

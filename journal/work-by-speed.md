@@ -1,5 +1,7 @@
 # Sharing out work by measured speed
 
+**The rules for speeds in the first sections are those of 0.9.0.** They chased noise, and [the last section](#a-trial-before-each-change) replaces them.
+
 ## The problem
 
 [The first table](where-the-time-goes.md) showed owners waiting for a slower one for 47% of an epoch, on 30 servers whose speeds differ 2.3 times. The balancer made that worse in three ways.
@@ -49,3 +51,42 @@ Reads were stale in both, since two epochs of 529 ms are over the limit. Spreadi
 | Have TCP resend after 30 ms, by `TCP_RTO_MIN_US` | One epoch in 25 waits 200 ms for one block, which looks like a lost packet. With the option such waits remained, and retransmissions tripled. These machines' tunnels are TCP connections themselves, so the loss is probably theirs. It may pay on a real network. |
 | New speeds whenever they are worth 25 ms | On 68 full two-core servers, a round's time is mostly noise. The balancer moved 300 partitions every 4 s, and each round cost 150 to 200 ms. That led to the price. With it, 30 servers had a round every 10 to 30 s. The 68 were not run again. |
 | A mean of speeds over 4 s | The first grant came before the mean had settled, and was a quarter off. It is now 2 s. |
+
+## A trial before each change
+
+On 68 full servers, 0.9.0 [moved 4,600 partitions without a fault](two-releases-on-a-fleet.md#the-same-warm). Its test compared the slowest owner with the mean, and among many owners noise alone passes that test. The price only delayed a round.
+The question was whether to delete `Speeds`. We expected to, since `weight` covers machines that are known to be unlike.
+
+[A model](../experiments/work-by-speed) fed each design's real class with ten minutes of epochs, for five seeds. A round takes 60 ms at an even share. Noise is log-normal, and each owner draws it anew after a spell.
+Moves are free and exact in the model, which flatters a design with many rounds: a real round cost 120 to 200 ms on the fleet. Each cell has the mean ms of the slowest owner, the rounds, and the partitions moved of 4,096.
+
+| machines | owners | no speeds | 0.9.0 | all samples agree | **a trial** |
+| --- | --- | --- | --- | --- | --- |
+| equal; σ 0.5 for 2 s | 5 | 112 | 116, 22, 12,519 | 112, 0, 0 | 112, 0, 0 |
+| | 68 | 204 | 218, 24, 12,650 | 204, 0, 0 | 204, 0, 0 |
+| | 300 | 258 | 281, 25, 12,918 | 258, 0, 0 | 258, 0, 0 |
+| equal; σ 0.3 for 20 s | 5 | 85 | 83, 14, 7,860 | 85, 0.4, 89 | 85, 1.2, 335 |
+| | 68 | 121 | 120, 23, 10,095 | 122, 25, 480 | 121, 0.4, 50 |
+| | 300 | 145 | 150, 24, 10,407 | 146, 85, 506 | 146, 0.6, 47 |
+| up to 2.3 times apart; σ 0.2 for 2 s | 5 | 96 | 78, 1, 527 | 87, 1, 234 | 79, 1, 387 |
+| | 68 | 122 | 103, 21, 4,511 | 116, 10, 217 | 100, 1, 376 |
+| | 300 | 137 | 115, 22, 4,630 | 130, 30, 204 | 110, 1, 366 |
+| up to 2.3 times apart; σ 0.5 for 2 s | 5 | 127 | 115, 22, 13,159 | 127, 0, 0 | 117, 1, 472 |
+| | 68 | 234 | 224, 24, 12,158 | 230, 4, 103 | 217, 1, 380 |
+| | 300 | 299 | 289, 25, 12,316 | 297, 19, 114 | 273, 1, 367 |
+
+| design | verdict |
+| --- | --- |
+| No speeds | It never chases noise, but on unlike machines the slowest owner takes up to a quarter longer. Rented machines differ that much, and their operator does not know which are the slow ones. |
+| 0.9.0 | It wins on unlike machines, but loses up to 9% on equal ones, and never comes to rest. |
+| All samples agree: an owner's speed falls when twelve samples of 4 s are all a fifth below it | Our first attempt, and a poor one. Each owner is judged alone, so a lasting difference hides in that owner's noise, and each verdict is a round of its own. It gained 0 to 9%. |
+| **A trial:** the speeds that the first 32 s suggest must have shortened each 4 s of the next 32 s by a tenth | Chosen. It asks whether the differences repeat themselves, and all owners are evidence for that. So it gets surer as the cluster grows, where a threshold gets less sure. |
+
+The length of the trial decides how slow a noise it can tell from a lasting difference. With spells of 20 s, 68 equal owners had 23 rounds at 24 s, 4.8 at 48 s, and 0.4 at 64 s. **Such slow noise still causes a move now and then.**
+At first a change did not clear the samples, and the same samples then passed one trial after another.
+
+The balancer now treats new speeds as it treats new weights. Its second way of moving partitions (`levelAtOnce`), the state that went with it, and the price are deleted.
+
+**The cost:** a machine that becomes twice as slow keeps its full share for about a minute, where 0.9.0 reacted within seconds. One that is three times as slow, or starved, is still fenced within seconds. Two tests wait longer for that reason.
+
+`NoisyMachinesTest` has 68 simulated nodes with the first row's noise for 90 s. It fails with the rules of 0.9.0. The simulator cannot show a gain, since its tasks do not queue for cores.

@@ -1,6 +1,6 @@
-# limits-one-fence-leads-to-next (open)
+# limits-one-fence-leads-to-next
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/limits-one-fence-leads-to-next) shows it.
+Found by a model testing 0.9.0, whose code the line numbers name. Its script is `bugs/limits-one-fence-leads-to-next` at `968269d1a`.
 
 Kind: a healthy node is fenced for 60 s just when the cluster needs it, so one death becomes two or three. Nothing is lost. This is K98, and probably K110, with a cause.
 
@@ -19,3 +19,8 @@ A recovery puts the relief crew, of normal priority, on duty (node/threads/Worke
 `Starvation.starved` (core/controller/health/Starvation.java:55-57) excuses a node that waits behind its own work only if it uses 1.2 times the median's processor time. On full machines all use 100%, so nobody is excused. The fence starts the next recovery, and so the next race.
 
 Two later runs, with seven deaths, did not show it.
+
+**Fix:** a heartbeat now says how many cores its node has. Other programs can have taken only the time that the node has not used itself, so `Starvation` counts no more of a wait than that. This begins at `upgrade finalize`.
+We first meant to cut the figure in `CoreWaits`. But `StuckWorkers` needs the whole wait, or it would call that same worker stuck. Beside this cause, [a budget](../one-fault-one-fence.md) keeps any failover from fencing another node for slowness.
+
+**Tests:** `SickMachinesTest.norIsOneThatUsesAllItsCoresAsTheOthersDo` and `OneFaultOneFenceTest` fail without the fix.

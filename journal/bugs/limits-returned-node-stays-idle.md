@@ -1,6 +1,6 @@
-# limits-returned-node-stays-idle (open)
+# limits-returned-node-stays-idle
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/limits-returned-node-stays-idle) shows it.
+Found by a model testing 0.9.0, whose code the line numbers name. Its script is `bugs/limits-returned-node-stays-idle` at `968269d1a`.
 
 Kind: an overload that outlasts its cause by many minutes, after one ordinary fault. Nothing is lost, and reads are marked stale.
 
@@ -19,3 +19,24 @@ Only a stopping or full node is exempt. `levelBySpeed` is not limited, but swaps
 Elsewhere (read): a node that is added to an overloaded cluster, which is the runbook's remedy, or that returns with its disk after its places have been given away, meets the same rule. journal/bugs/overload-and-planned-work.md admits the rule's cost only for a drain.
 
 In a third run the backlog stayed at 15 to 20 s, with all reads stale, while the node used a third of its core. The script counts that as the bug too. Its search for the capacity is unsteady on a noisy host: a fourth run could not be set up, and one control chose a load that even the whole cluster did not hold.
+
+**Fix:** a round of moves costs an epoch about as much with few moves as with many. So rounds stay rare while epochs are late, but only a drain is still cut down to a few moves. Reading the code showed three more brakes:
+
+| brake | now |
+| --- | --- |
+| No follower moved while over a sixteenth of the partitions were being repaired, as they are after a death. | `FollowerMoves.seatNewcomers` gives the node enough places to own its share, in one round. It replaces second followers, so no other node loads anything. |
+| The node was given a third of what it lacked in each round. | While epochs are late it is given all. |
+| Its loads were background work, which gets an eighth of a worker while epochs are late, even on an idle node. | A node that lacks its share loads at the standbys' urgency. |
+
+The three were not timed apart. With them the script passed, at 1.9 million events a second:
+
+| seconds after the return | 0 | 15 | 30 | 45 | 60 | 75 |
+| --- | --- | --- | --- | --- | --- | --- |
+| seconds of backlog | 8.3 | 8.2 | 7.5 | 4.4 | 2.1 | 0.8 |
+| partitions owned, of 819 | 0 | 0 | 78 | 787 | 787 | 787 |
+
+From 15 to 30 s the node's core was full, with a cold JVM and about 10 s of lineage to replay. In that run its other places still came 16 at a time, so it followed only 372 partitions at the end. That limit is gone too.
+
+**Cost:** for each new node, over a share of the partitions are being copied at once, where the limit was a sixteenth of all. Their former followers keep their copies meanwhile (R14). A real repair that starts then shares the pace with those copies.
+
+**Test:** `NewcomerBesideLateEpochsTest` fails without the fix.

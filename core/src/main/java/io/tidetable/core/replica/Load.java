@@ -6,6 +6,8 @@ import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.lineage.Sections;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.Checkpoints;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.storage.ChunkId;
@@ -19,12 +21,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One try at bringing a replica to its partition's head: from this disk if that is enough, else with what any member
  * holds. The next chunks are read while the last are applied.
  */
 final class Load {
+    private static final double NEARLY_ITS_SHARE = 0.9;
+
     enum Result {
         DONE,
         /** Nobody holds a chain to the head. The replica is untouched. */
@@ -192,12 +197,27 @@ final class Load {
 
     private void run(Supplier<LoadTasks.Outcome> task) {
         applying++;
-        boolean owned = replica.duty(context) == Duty.OWNER;
-        context.workers()
-                .run(
-                        owned ? Workers.Urgency.RECOVERY : Workers.Urgency.BACKGROUND,
-                        task,
-                        outcome -> applied(task, outcome));
+        context.workers().run(urgency(), task, outcome -> applied(task, outcome));
+    }
+
+    /** Background work waits while epochs are late. A node that lacks its share has time then, and its loads end the lateness. */
+    private Workers.Urgency urgency() {
+        Duty duty = replica.duty(context);
+        if (duty == Duty.OWNER) return Workers.Urgency.RECOVERY;
+        return duty == Duty.TRANSFER_TARGET && lacksItsShare() ? Workers.Urgency.STANDBY : Workers.Urgency.BACKGROUND;
+    }
+
+    private boolean lacksItsShare() {
+        ClusterState state = context.state();
+        Member self = state.member(context.self().name());
+        if (self == null) return false;
+        int index = state.layout().owners().indexOf(context.self());
+        long owned = IntStream.of(state.layout().routing().nodeOfPartition())
+                .filter(node -> node == index)
+                .count();
+        double weight =
+                state.nodes().fitMembers().stream().mapToDouble(Member::weight).sum();
+        return owned < NEARLY_ITS_SHARE * state.partitions() * self.weight() / weight;
     }
 
     private void putOff(Supplier<LoadTasks.Outcome> task) {

@@ -2,44 +2,38 @@ package io.tidetable.core.controller.health;
 
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.spi.cluster.Peer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
 /**
- * How much work each owner does in a given time. An epoch waits for its slowest owner, so the balancer multiplies the owners' weights
- * by their speeds.
+ * Finds out whether some owners' machines are lastingly slower than others. An epoch waits for its slowest owner, so the balancer
+ * multiplies the owners' weights by their speeds.
  *
- * <p>Speeds are measured in every epoch. But a round of moves costs an epoch's routing, so the balancer gets new figures only when
- * sharing the work by them would have saved more time than a round's price. It then levels all owners at once. The price doubles with
- * each round, so speeds that only waver are not chased. See
- * journal/work-by-speed.md.
+ * <p>On shared hosts every machine is slow at times, and among hundreds one always is. Moves cannot follow that, and only cost time.
+ * So new speeds must first pass a trial: those that the earlier half of the recent samples suggests must have shortened every sample
+ * of the later half. Noise fails that trial, since it does not repeat itself. See journal/work-by-speed.md.
  */
 public final class Speeds {
     /** What one owner did in an epoch, and for how long its own rounds ran. That time has no wait for another node in it. */
     record Effort(double work, long nanos) {}
 
-    /** New figures must shorten the slowest owner's rounds by this factor, and by an interval over the divisor. */
-    private static final double WORTH_FACTOR = 1.3;
+    /** A sample covers so many check periods. */
+    private static final int SAMPLE_CHECK_PERIODS = 4;
 
-    private static final int WORTH_DIVISOR = 20;
+    /** Together they cover about a minute. A shorter trial mistakes a host's slow spell for a slow machine. */
+    private static final int SAMPLES = 16;
 
-    /** They must have been worth it for so many check periods. Two periods in which they were not make up for one. */
-    private static final int WORTH_CHECK_PERIODS = 3;
+    /** New speeds must shorten the slowest owner's rounds by this factor, in each sample of their trial. */
+    private static final double WORTH_FACTOR = 1.1;
 
-    /** The price of a round starts at an interval. Each doubling is undone after so many check periods. */
-    private static final int PRICE_CHECK_PERIODS = 30;
-
-    /** A measured speed is a mean over about so many. */
-    private static final int MEAN_CHECK_PERIODS = 2;
-
-    /** A granted speed rises from 0 to 1 in so many, unless the owner is still measured to be slow. */
-    private static final int RECOVERY_CHECK_PERIODS = 100;
-
-    /** A measured speed wavers by this factor. A granted one that followed it upwards would end at its peaks. */
-    private static final double NOISE = 1.15;
+    /** One owner's recovery shortens rounds too little to pass a trial. It counts once all samples show it this much quicker. */
+    private static final double RECOVERY_FACTOR = 1.25;
 
     /** Rounds that take less than an interval over this number say little of speeds. */
     private static final int MEASURABLE_DIVISOR = 50;
@@ -50,58 +44,36 @@ public final class Speeds {
     /** The status names an owner below this speed. */
     private static final double NOTABLE = 2.0 / 3;
 
-    private static final class Gauge {
-        /** Its time for a unit of work, over the median owner's. */
-        double slowness = 1;
+    /** @param paces each owner's time for a unit of work, over the median owner's */
+    private record Sample(Map<Peer, Double> paces, boolean busy) {}
 
-        double granted = 1;
-    }
+    private final Map<Peer, Double> speeds = new LinkedHashMap<>();
+    private final List<Sample> samples = new ArrayList<>();
 
-    private final Map<Peer, Gauge> gauges = new LinkedHashMap<>();
-    private final long periodNanos;
-    private long worthNanos;
+    /** The epochs of the sample under way. */
+    private final List<Sample> epochs = new ArrayList<>();
 
-    /** What new figures would have saved since they became worth it, beyond the least that counts. */
-    private double lostIntervals;
-
-    private double doublings;
-    private boolean measured;
-    private boolean worthwhile;
-    private boolean news;
+    private final long sampleNanos;
+    private long sampledNanos;
+    private boolean changed;
 
     Speeds(Tuning tuning) {
-        periodNanos = tuning.roundNanos();
+        sampleNanos = SAMPLE_CHECK_PERIODS * tuning.roundNanos();
     }
 
     /**
      * Call for a committed epoch.
      *
-     * @param elapsedNanos the time that the epoch stands for
      * @param busy whether the epoch was long enough for its length to matter
      */
-    void measure(Map<Peer, Effort> efforts, long elapsedNanos, long intervalNanos, boolean busy) {
+    void measure(Map<Peer, Effort> efforts, long intervalNanos, boolean busy) {
         if (efforts.isEmpty()) return;
         double usualNanos = quantile(efforts.values().stream().mapToDouble(Effort::nanos), 0.5);
         if (usualNanos * MEASURABLE_DIVISOR < intervalNanos) return;
-        measured = true;
         double usualPace = quantile(efforts.values().stream().mapToDouble(Speeds::pace), 0.5);
-        // One long epoch is one sample.
-        double weight = (double) Math.min(elapsedNanos, periodNanos) / (MEAN_CHECK_PERIODS * periodNanos);
-        double work = 0;
-        double capacity = 0;
-        double longest = 0;
-        for (Map.Entry<Peer, Effort> entry : efforts.entrySet()) {
-            Gauge gauge = gauges.computeIfAbsent(entry.getKey(), _ -> new Gauge());
-            Effort effort = entry.getValue();
-            gauge.slowness += weight * (Math.clamp(pace(effort) / usualPace, LEAST, 1 / LEAST) - gauge.slowness);
-            work += effort.work;
-            capacity += 1 / gauge.slowness;
-            longest = Math.max(longest, effort.work * gauge.slowness);
-        }
-        double level = work / capacity;
-        double savedIntervals = (longest - level) * usualPace / intervalNanos - 1.0 / WORTH_DIVISOR;
-        worthwhile = busy && longest > WORTH_FACTOR * level && savedIntervals > 0;
-        if (worthwhile) lostIntervals += savedIntervals;
+        Map<Peer, Double> paces = new LinkedHashMap<>();
+        efforts.forEach((owner, effort) -> paces.put(owner, pace(effort) / usualPace));
+        epochs.add(new Sample(paces, busy));
     }
 
     private static double pace(Effort effort) {
@@ -110,38 +82,71 @@ public final class Speeds {
 
     /** Call for each tick, with the time since the last. */
     void ticked(long elapsedNanos, List<Peer> members) {
-        gauges.keySet().retainAll(Set.copyOf(members));
-        long nanos = Math.min(elapsedNanos, periodNanos);
-        worthNanos = Math.clamp(worthNanos + (worthwhile ? nanos : -nanos / 2), 0, WORTH_CHECK_PERIODS * periodNanos);
-        if (worthNanos == 0) lostIntervals = 0;
-        doublings = Math.max(0, doublings - (double) nanos / (PRICE_CHECK_PERIODS * periodNanos));
-        boolean grants = worthNanos == WORTH_CHECK_PERIODS * periodNanos
-                && lostIntervals >= Math.pow(2, doublings)
-                && !gauges.isEmpty();
-        // The fastest quarter get full shares, so that one very fast machine does not get most of the rows.
-        double full =
-                gauges.isEmpty() ? 1 : quantile(gauges.values().stream().mapToDouble(gauge -> gauge.slowness), 0.25);
-        boolean anySlow = anySlow();
-        double rise = (double) nanos / (RECOVERY_CHECK_PERIODS * periodNanos);
-        for (Gauge gauge : gauges.values()) {
-            double speed = measured ? Math.clamp(full / gauge.slowness, LEAST, 1) : 1;
-            if (grants) gauge.granted = speed;
-            else if (speed > Math.min(NOISE * gauge.granted, 1 / NOISE))
-                gauge.granted = Math.min(1, gauge.granted + rise);
-        }
-        if (grants) {
-            worthNanos = 0;
-            lostIntervals = 0;
-            doublings++;
-        }
-        // The balancer's tolerance would leave a recovered owner short of its share for good.
-        news |= grants || (anySlow && !anySlow());
-        measured = false;
-        worthwhile = false;
+        sampledNanos += elapsedNanos;
+        if (sampledNanos < sampleNanos) return;
+        sampledNanos = 0;
+        samples.add(new Sample(meanPaces(epochs), epochs.stream().anyMatch(Sample::busy)));
+        epochs.clear();
+        if (samples.size() > SAMPLES) samples.removeFirst();
+        if (samples.size() == SAMPLES) review();
+        speeds.keySet().retainAll(Set.copyOf(members));
     }
 
-    private boolean anySlow() {
-        return gauges.values().stream().anyMatch(gauge -> gauge.granted < 1);
+    private void review() {
+        Map<Peer, Double> before = Map.copyOf(speeds);
+        Map<Peer, Double> suggested = suggestedBy(samples.subList(0, SAMPLES / 2));
+        Map<Peer, Double> measured = suggestedBy(samples);
+        // Rounds that are too short to measure need no sharing out.
+        if (samples.stream().allMatch(sample -> sample.paces.isEmpty())) speeds.clear();
+        else if (samples.subList(SAMPLES / 2, SAMPLES).stream().allMatch(sample -> shortens(suggested, sample)))
+            speeds.putAll(measured);
+        else {
+            List<Map<Peer, Double>> bySample =
+                    samples.stream().map(sample -> suggestedBy(List.of(sample))).toList();
+            speeds.replaceAll((owner, speed) ->
+                    bySample.stream().allMatch(each -> each.getOrDefault(owner, 0.0) > RECOVERY_FACTOR * speed)
+                            ? measured.getOrDefault(owner, speed)
+                            : speed);
+        }
+        if (speeds.equals(before)) return;
+        changed = true;
+        // The next trial needs samples that had no part in these speeds.
+        samples.clear();
+    }
+
+    /** The fastest quarter get full shares, so that one very fast machine does not get most of the rows. */
+    private static Map<Peer, Double> suggestedBy(List<Sample> samples) {
+        Map<Peer, Double> suggested = meanPaces(samples);
+        if (suggested.isEmpty()) return suggested;
+        double full = quantile(suggested.values().stream().mapToDouble(Double::doubleValue), 0.25);
+        suggested.replaceAll((_, pace) -> Math.clamp(full / pace, LEAST, 1));
+        return suggested;
+    }
+
+    /** The means are geometric, so that one long epoch does not decide. */
+    private static Map<Peer, Double> meanPaces(List<Sample> samples) {
+        return samples.stream()
+                .flatMap(sample -> sample.paces.entrySet().stream())
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey,
+                        LinkedHashMap::new,
+                        Collectors.collectingAndThen(
+                                Collectors.averagingDouble(pace -> StrictMath.log(pace.getValue())), StrictMath::exp)));
+    }
+
+    private boolean shortens(Map<Peer, Double> suggested, Sample sample) {
+        return sample.busy
+                && longestRound(sample, this::of)
+                        > WORTH_FACTOR * longestRound(sample, owner -> suggested.getOrDefault(owner, of(owner)));
+    }
+
+    /** What the slowest owner would have taken, had the work been shared out by those speeds. */
+    private static double longestRound(Sample sample, ToDoubleFunction<Peer> speed) {
+        double longest = sample.paces.entrySet().stream()
+                .mapToDouble(pace -> speed.applyAsDouble(pace.getKey()) * pace.getValue())
+                .max()
+                .orElseThrow();
+        return longest / sample.paces.keySet().stream().mapToDouble(speed).sum();
     }
 
     private static double quantile(DoubleStream values, double share) {
@@ -151,20 +156,14 @@ public final class Speeds {
 
     /** From {@link #LEAST} to 1. */
     public double of(Peer owner) {
-        Gauge gauge = gauges.get(owner);
-        return gauge == null ? 1 : gauge.granted;
+        return speeds.getOrDefault(owner, 1.0);
     }
 
-    /** Whether there are new figures. Their moves cannot wait for slack, since those moves are what makes it. */
-    public boolean hasNews() {
-        return news;
-    }
-
-    /** The balancer has acted on the figures. What counts towards the next ones starts now. */
-    public void heeded() {
-        news = false;
-        worthNanos = 0;
-        lostIntervals = 0;
+    /** Whether a speed has changed since the last call. */
+    public boolean takeChange() {
+        boolean before = changed;
+        changed = false;
+        return before;
     }
 
     /** For the cluster's status. */

@@ -101,11 +101,7 @@ public final class TaskTimes {
         measured = true;
         late = epochNanos > LATE_SHARE * state.intervalNanos();
         busy = epochNanos > BUSY_SHARE * state.intervalNanos();
-        speeds.measure(
-                efforts(prepared),
-                Math.max(epochNanos, context.tuning().beatNanos(state.intervalNanos())),
-                state.intervalNanos(),
-                busy);
+        speeds.measure(efforts(prepared), state.intervalNanos(), busy);
         if (!late) return;
         double usualRecords = Math.max(1, median(prepared.entrySet().stream().mapToLong(this::records)));
         double usualUpdates =

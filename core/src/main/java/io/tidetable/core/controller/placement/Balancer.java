@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,10 @@ public final class Balancer {
     /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
     private static final double TOLERANCE = 1.25;
 
-    /** Moves cost epochs time, so they wait while those are short of it, but for no more than this many intervals. A node that is stopping, full or slow cannot wait. */
+    /** Moves cost epochs time, so they wait while those are short of it, but for no more than this many intervals. A node that is stopping or full cannot wait. */
     private static final int PATIENCE_INTERVALS = 8;
 
-    /** While epochs stay late, a round starts only so many moves, or one for so many partitions. */
+    /** While epochs stay late, a round of a drain starts only so many moves, or one for so many partitions. */
     private static final int FEW_MOVES = 4;
 
     private static final int PARTITIONS_PER_LATE_MOVE = 256;
@@ -51,9 +52,6 @@ public final class Balancer {
     private @Nullable PlacesSeen atRest;
 
     private boolean levelling;
-
-    /** Whether the swaps for new speeds are under way. */
-    private boolean hurried;
 
     private long lookedNanos;
     private long roomNanos;
@@ -97,27 +95,24 @@ public final class Balancer {
         boolean pressing = stopping || !full.isEmpty();
         // What was levelled without a node that is restarting would be moved again at its return.
         boolean forLoad = context.tuning().balance() && !state.nodes().awaitsRestart();
-        if (forLoad
-                && !pressing
-                && !hurried
-                && fit.size() >= ReplicaSet.SIZE
-                && tasks.speeds().hasNews()) return levelBySpeed(fit);
-        if (!room && !pressing && !hurried) return List.of();
+        if (!room && !pressing) return List.of();
+        // The tolerance would leave an owner that has recovered short of its share for good.
+        levelling |= tasks.speeds().takeChange();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A transfer target holds back checkpoints, so its move is ended even where no new move is possible.
         swaps.plan(warm(heartbeats, fit), tasks.busy() && !pressing, moves);
-        if (hurried && (!moves.isEmpty() || swaps.underWay() == 0)) {
-            hurried = false;
-            tasks.speeds().heeded();
-        }
-        if (fit.size() >= ReplicaSet.SIZE && (pressing || (room && !hurried))) {
+        if (fit.size() >= ReplicaSet.SIZE) {
             if (room) returns.plan(moves);
             Set<Integer> underWay = Set.copyOf(moves.keySet());
+            boolean late = tasks.late() && !pressing;
+            if (late && forLoad) followerMoves(fit, true).seatNewcomers(moves);
+            // Epochs get shorter by moves of ownership, so those have the disks and the cores first.
+            boolean ownersFirst = late && forLoad && (!moves.isEmpty() || swaps.underWay() > 0);
             // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
-            if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
+            if ((room || stopping) && !ownersFirst) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
             nameTransferTargets(fit, relieved, room && forLoad, moves);
-            if (tasks.late() && !pressing) keepFew(moves, underWay);
+            if (late) slowDrains(fit, moves, underWay);
         }
         if (room)
             atRest = moves.isEmpty() && swaps.underWay() == 0 && level != null && !returns.anyOwed() ? level : null;
@@ -125,9 +120,13 @@ public final class Balancer {
         return List.copyOf(moves.values());
     }
 
-    private void keepFew(Map<Integer, Decision> moves, Set<Integer> underWay) {
+    /** A drain adds to the work of the nodes that stay. Other moves take work to nodes that have time, and only they can end the lateness. */
+    private void slowDrains(List<Member> fit, Map<Integer, Decision> moves, Set<Integer> underWay) {
+        Set<Peer> staying = fit.stream().map(Member::peer).collect(Collectors.toSet());
         moves.keySet().stream()
                 .filter(partition -> !underWay.contains(partition))
+                .filter(partition -> !staying.containsAll(
+                        state.placement(partition).assigned().peers()))
                 .skip(Math.max(FEW_MOVES, state.partitions() / PARTITIONS_PER_LATE_MOVE))
                 .toList()
                 .forEach(moves::remove);
@@ -151,25 +150,16 @@ public final class Balancer {
         // Looking at every replica set holds up this node's updates, so it is not done again while the answer stands.
         var places = new PlacesSeen(state.routingVersion(), fit, forLoad);
         if (places.equals(level)) return;
-        new FollowerMoves(
-                        state,
-                        new Placer(state, context.tuning().followerSpread()),
-                        fit,
-                        forLoad,
-                        context.tuning().standbys())
-                .plan(moves);
+        followerMoves(fit, forLoad).plan(moves);
         boolean still = IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
                 .allMatch(p -> p.fullyCopied() && !p.hasTransferTarget());
         level = still && moves.isEmpty() ? places : null;
     }
 
-    private List<Decision> levelBySpeed(List<Member> fit) {
-        tasks.speeds().heeded();
-        List<Decision> targets = List.copyOf(ownerMoves(fit, Set.of()).levelAtOnce());
-        hurried = !targets.isEmpty();
-        if (hurried) atRest = null;
-        return targets;
+    private FollowerMoves followerMoves(List<Member> fit, boolean forLoad) {
+        var placer = new Placer(state, context.tuning().followerSpread());
+        return new FollowerMoves(state, placer, fit, forLoad, context.tuning().standbys());
     }
 
     private OwnerMoves ownerMoves(List<Member> fit, Set<String> full) {
@@ -189,7 +179,10 @@ public final class Balancer {
     private void nameTransferTargets(
             List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
         List<Decision.PrepareTransfer> transferTargets = ownerMoves(fit, full)
-                .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE);
+                .plan(
+                        moves.keySet(),
+                        !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE,
+                        tasks.late());
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;
         if (forLoad) levelling = transferTargets.size() > few || (levelling && swaps.underWay() > few);

@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolean forLoad, boolean standbys) {
     private static final int MIN_FROM_STOPPING = 64;
 
+    /** A node owns a third of its quota of places. With a few more, there is a choice of which partitions it takes. */
+    private static final double PLACES_TO_OWN = 0.4;
+
     static int mostAtOnce(ClusterState state) {
         return Math.max(4, state.partitions() / 16);
     }
@@ -84,6 +87,40 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
             }
         }
         if (standbys && forLoad && moves.isEmpty()) spreadStandbys(moves, budget);
+    }
+
+    /**
+     * Gives each node that has too few places to own its share of the partitions those places, all in one round. It replaces second
+     * followers that have over their quota, so that no other node has rows to load.
+     */
+    void seatNewcomers(Map<Integer, Decision> moves) {
+        Map<String, Double> quota = quotas();
+        countClaims();
+        for (Member newcomer : fit) {
+            double lacking = quota.getOrDefault(newcomer.name(), 0.0) * PLACES_TO_OWN - placer.places(newcomer.name());
+            for (boolean nearOnly : new boolean[] {true, false})
+                for (int partition = 0; partition < state.partitions() && lacking >= 1; partition++) {
+                    if (moves.containsKey(partition) || !maySeat(newcomer, partition, nearOnly)) continue;
+                    List<String> before = state.placement(partition).assigned().names();
+                    if (quota.containsKey(before.getLast()) && surplus(before.getLast(), quota) < 1) continue;
+                    List<String> after = List.of(before.get(0), before.get(1), newcomer.name());
+                    placer.count(before, -1);
+                    placer.count(after, 1);
+                    moves.put(partition, new Decision.Assign(partition, after));
+                    lacking--;
+                }
+        }
+    }
+
+    private boolean maySeat(Member newcomer, int partition, boolean nearOnly) {
+        Placement placement = state.placement(partition);
+        List<String> names = placement.assigned().names();
+        if (!placement.fullyCopied() || placement.hasTransferTarget() || names.contains(newcomer.name())) return false;
+        List<String> staying = names.subList(0, 2);
+        return state.claims(partition).isEmpty()
+                && (!nearOnly || placer.near(names.getFirst(), newcomer.name()))
+                && (!placer.sharesDomain(newcomer, staying)
+                        || placer.sharesDomain(placer.member(names.getLast()), staying));
     }
 
     /** Counts each place that is owed as its absentee's, which would undo whatever was levelled without it. */

@@ -5,15 +5,12 @@ import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.TemporaryReplica;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -77,8 +74,11 @@ final class OwnerMoves {
         return Optional.empty();
     }
 
-    /** @param tolerance how many times the follower's load after the move the owner's must be before it */
-    List<Decision.PrepareTransfer> plan(Set<Integer> busy, double tolerance) {
+    /**
+     * @param tolerance how many times the follower's load after the move the owner's must be before it
+     * @param late whether epochs are late, so that rounds are rare and each must do more
+     */
+    List<Decision.PrepareTransfer> plan(Set<Integer> busy, double tolerance, boolean late) {
         List<Decision.PrepareTransfer> transferTargets = new ArrayList<>();
         var spread =
                 weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
@@ -88,9 +88,10 @@ final class OwnerMoves {
         int underWay = (int) IntStream.range(0, costs.length)
                 .filter(p -> state.placement(p).hasTransferTarget() && !busy.contains(p))
                 .count();
-        // A node that has just come back lacks its whole share, and gets a third of what it lacks in each round.
+        // A node that has just come back lacks its whole share, and gets a third of what it lacks in each round, or
+        // all.
         int lacking = (int) ((1 - spread.getMin() / spread.getAverage()) * costs.length / weights.size());
-        int budget = Math.max(Math.max(2, costs.length / 64), lacking / 3) - underWay;
+        int budget = Math.max(Math.max(2, costs.length / 64), late ? lacking : lacking / 3) - underWay;
         // A node that is being stopped does not wait long, and nor should the input for one that is full.
         boolean swaps = standbys && loads.keySet().stream().anyMatch(state.nodes()::stopping);
         int drainBudget =
@@ -126,35 +127,6 @@ final class OwnerMoves {
                 budget--;
             } else if (drainBudget-- <= 0) continue;
             transferTargets.add(move(partition, owner, follower.get()));
-        }
-        return transferTargets;
-    }
-
-    /**
-     * Levels all owners in one round, by swaps with their standbys, which have nothing to load. Work flows from each node to
-     * its less loaded standbys, one partition for each pair in turn, and so reaches nodes that share no partition with it too.
-     */
-    List<Decision.PrepareTransfer> levelAtOnce() {
-        record Pair(String owner, String standby) {}
-        Map<Pair, Queue<Integer>> swappable = new LinkedHashMap<>();
-        for (int partition = 0; partition < costs.length; partition++) {
-            Placement placement = state.placement(partition);
-            var pair = new Pair(
-                    placement.assigned().owner().name(), placement.standby().name());
-            if (placement.hasTransferTarget() || !state.claims(partition).isEmpty()) continue;
-            if (weights.containsKey(pair.owner)
-                    && weights.containsKey(pair.standby)
-                    && placement.inSync().contains(pair.standby))
-                swappable.computeIfAbsent(pair, _ -> new ArrayDeque<>()).add(partition);
-        }
-        List<Decision.PrepareTransfer> transferTargets = new ArrayList<>();
-        for (int before = -1; before < transferTargets.size(); ) {
-            before = transferTargets.size();
-            swappable.forEach((pair, partitions) -> {
-                if (partitions.isEmpty() || !rowBudgets.fits(pair.owner, pair.standby)) return;
-                if (load(pair.owner, 0) > LEVEL * load(pair.standby, costs[partitions.element()]))
-                    transferTargets.add(move(partitions.remove(), pair.owner, pair.standby));
-            });
         }
         return transferTargets;
     }

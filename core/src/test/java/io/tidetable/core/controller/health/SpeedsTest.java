@@ -48,19 +48,19 @@ class SpeedsTest {
             Arrays.setAll(slowness, _ -> noise.nextDouble(1, 3));
             rounds += roundsOfMovesIn(3, true);
         }
-        assertThat(rounds).isLessThan(30);
+        assertThat(rounds).isZero();
     }
 
     @Test
     void nothingMovesWhileEpochsAreShort() {
         slowness[0] = 3;
-        assertThat(roundsOfMovesIn(60, false)).isZero();
+        assertThat(roundsOfMovesIn(600, false)).isZero();
     }
 
     @Test
     void aMachineThatHasRecoveredGetsItsWorkBack() {
         slowness[0] = 4;
-        assertThat(roundsOfMovesIn(30, true)).isPositive();
+        assertThat(roundsOfMovesIn(70, true)).isPositive();
         assertThat(speeds.of(owners.getFirst())).isLessThan(0.4);
         slowness[0] = 1;
         roundsOfMovesIn(100, true);
@@ -77,11 +77,9 @@ class SpeedsTest {
                 efforts.put(owners.get(i), new Speeds.Effort(work, (long)
                         (work * slowness[i] * ROUND_NANOS * noise.nextDouble(0.7, 1.3))));
             }
-            speeds.measure(efforts, EPOCH_NANOS, INTERVAL_NANOS, busy);
+            speeds.measure(efforts, INTERVAL_NANOS, busy);
             speeds.ticked(EPOCH_NANOS, owners);
-            if (!speeds.hasNews()) continue;
-            speeds.heeded();
-            rounds++;
+            if (speeds.takeChange()) rounds++;
         }
         return rounds;
     }
