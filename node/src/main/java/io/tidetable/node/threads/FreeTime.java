@@ -96,7 +96,7 @@ public final class FreeTime implements CoreSharing, AutoCloseable {
     @Override
     public boolean onRequestCore() {
         List<Integer> kept = keptForRequests;
-        return !kept.isEmpty() && kept.contains(Scheduler.currentCore());
+        return !kept.isEmpty() && kept.contains(Affinity.currentCore());
     }
 
     @Override

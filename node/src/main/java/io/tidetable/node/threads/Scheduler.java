@@ -16,7 +16,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Linux's scheduler, through the C library. Java has no call for a thread's cores, and its priorities do nothing on Linux.
@@ -39,9 +38,6 @@ final class Scheduler {
     static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
     static final int THIS_THREAD = 0;
 
-    /** Room for 8,192 cores, the most that Linux can be built for. */
-    private static final int MASK_WORDS = 128;
-
     /** By number, since glibc has a function for it only from 2.41 on. No call has the number -1. */
     private static final long SCHED_SETATTR =
             Map.of("amd64", 314L, "aarch64", 274L).getOrDefault(System.getProperty("os.arch"), -1L);
@@ -59,67 +55,25 @@ final class Scheduler {
     private static final int NICE = 16;
     private static final int RUNTIME = 24;
 
-    /** One of the C library's, which returns an int. */
-    private record Function(String name, List<MemoryLayout> parameters) {
-        MethodHandle link() {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow(name),
-                    FunctionDescriptor.of(JAVA_INT, parameters.toArray(MemoryLayout[]::new)));
-        }
-    }
+    private record Function(String name, List<MemoryLayout> parameters) {}
 
     private static final Map<Function, MethodHandle> LINKED = new ConcurrentHashMap<>();
-
-    /** Workers ask for their core thousands of times a second, and only a constant handle compiles to a plain call. */
-    private static final class CurrentCore {
-        static final MethodHandle FUNCTION = new Function("sched_getcpu", List.of()).link();
-    }
 
     private Scheduler() {}
 
     /** The cores on which this thread may run, in ascending order. The list is empty if the system does not say. */
     static List<Integer> allowedCores() {
-        return allowedCores(THIS_THREAD);
-    }
-
-    private static List<Integer> allowedCores(int thread) {
-        if (!IS_LINUX) return List.of();
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
-            call("sched_getaffinity", List.of(JAVA_INT, JAVA_LONG, ADDRESS), thread, mask.byteSize(), mask);
-            return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().boxed().toList();
-        }
-    }
-
-    static int currentCore() {
-        try {
-            return (int) CurrentCore.FUNCTION.invokeExact();
-        } catch (Throwable e) {
-            throw new InternalError(e);
-        }
+        return IS_LINUX ? Affinity.of(THIS_THREAD).stream().boxed().toList() : List.of();
     }
 
     static int idOfThisThread() {
         return call("syscall", List.of(JAVA_LONG), GETTID);
     }
 
-    /** Puts the thread on one of its allowed cores. The system may move it on from there. */
-    static synchronized void moveAtRandom(int thread) {
-        List<Integer> cores = allowedCores(thread);
-        if (cores.size() < 2) return;
-        confine(thread, List.of(cores.get(ThreadLocalRandom.current().nextInt(cores.size()))));
-        confine(thread, cores);
-    }
-
-    /** The thread may have ended, so a refusal is no error. */
-    static synchronized void confine(int thread, Collection<Integer> cores) {
+    static void confine(int thread, Collection<Integer> cores) {
         BitSet bits = new BitSet();
         cores.forEach(bits::set);
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocateFrom(JAVA_LONG, bits.toLongArray());
-            call("sched_setaffinity", List.of(JAVA_INT, JAVA_LONG, ADDRESS), thread, mask.byteSize(), mask);
-        }
+        Affinity.set(thread, bits);
     }
 
     /**
@@ -151,9 +105,17 @@ final class Scheduler {
         }
     }
 
+    /** A function of the C library's that returns an int. */
+    static MethodHandle link(String name, MemoryLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+    }
+
     private static int call(String name, List<MemoryLayout> parameters, Object... arguments) {
         try {
-            return (int) LINKED.computeIfAbsent(new Function(name, parameters), Function::link)
+            return (int) LINKED.computeIfAbsent(
+                            new Function(name, parameters), _ -> link(name, parameters.toArray(MemoryLayout[]::new)))
                     .invokeWithArguments(arguments);
         } catch (Throwable e) {
             throw new InternalError(e);

@@ -47,7 +47,7 @@ final class WorkerMover {
         if (!Scheduler.IS_LINUX) return;
         long javaId = Thread.currentThread().threadId();
         int systemId = Scheduler.idOfThisThread();
-        add(() -> THREADS.getThreadCpuTime(javaId), hasWork, () -> Scheduler.moveAtRandom(systemId));
+        add(() -> THREADS.getThreadCpuTime(javaId), hasWork, () -> Affinity.moveAtRandom(systemId));
     }
 
     void add(LongSupplier processorNanos, BooleanSupplier hasWork, Runnable move) {

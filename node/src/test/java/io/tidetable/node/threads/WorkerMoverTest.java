@@ -36,8 +36,8 @@ class WorkerMoverTest {
         assumeTrue(allowed.size() > 1);
         Set<Integer> visited = new HashSet<>();
         for (int move = 0; move < 100 && visited.size() < 2; move++) {
-            Scheduler.moveAtRandom(Scheduler.idOfThisThread());
-            visited.add(Scheduler.currentCore());
+            Affinity.moveAtRandom(Scheduler.idOfThisThread());
+            visited.add(Affinity.currentCore());
         }
         assertThat(visited).hasSize(2).isSubsetOf(allowed);
         assertThat(Scheduler.allowedCores()).isEqualTo(allowed);
