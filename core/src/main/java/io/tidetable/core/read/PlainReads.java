@@ -93,7 +93,7 @@ public final class PlainReads {
         return lacking;
     }
 
-    /** Each read misses the cache three times here. The loop does nothing else, so that the misses of several overlap. */
+    /** Each read misses the cache twice here. The loop does nothing else, so that the misses of several overlap. */
     private static void direct(Lookups batch, long selected, View.@Nullable Served[] served, long newest) {
         for (long left = selected; left != 0; left &= left - 1) {
             int read = Long.numberOfTrailingZeros(left);

@@ -17,7 +17,9 @@ public final class Lookups {
     public final AskedReads requests;
     public final RowSink replies;
 
-    private final @Nullable Rows[] rows = new Rows[AskedReads.CAPACITY];
+    /** Not an array of {@link Rows}: the JVM checks each store into that against the object's class, so the misses would not overlap. */
+    private final @Nullable Object[] rows = new Object[AskedReads.CAPACITY];
+
     private final long[] hashes = new long[AskedReads.CAPACITY];
     private final int[] replyEnds = new int[AskedReads.CAPACITY];
 
@@ -49,7 +51,7 @@ public final class Lookups {
 
     /** Null unless the read has been directed to a partition. */
     public @Nullable Rows rows(int read) {
-        return rows[read];
+        return (Rows) rows[read];
     }
 
     public long hash(int read) {
