@@ -2,6 +2,7 @@ package io.tidetable.node.process;
 
 import io.tidetable.core.spi.storage.DiskSpace;
 import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.storage.io.LinuxFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -63,14 +64,21 @@ public final class Ballast implements AutoCloseable {
         if (space.freeBytes() < STEP_BYTES) {
             if (Files.deleteIfExists(file)) LOG.warn("the disk is full, so {} is deleted to make room", file);
         } else if (bytes + STEP_BYTES <= wantedBytes && space.freeBytes() - STEP_BYTES >= space.reserveBytes()) {
-            try (OutputStream out = Files.newOutputStream(PrivateFiles.closeFile(file), StandardOpenOption.APPEND)) {
-                byte[] zeros = new byte[STEP_BYTES / 128];
-                for (int written = 0; written < STEP_BYTES; written += zeros.length) out.write(zeros);
-            }
+            grow(bytes);
         } else if (bytes > 2 * wantedBytes + STEP_BYTES) {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                 channel.truncate(bytes - STEP_BYTES);
             }
+        }
+    }
+
+    /** Written zeros would wait in the page cache, and then reach the disk in a burst that updates queue behind. */
+    private void grow(long bytes) throws IOException {
+        PrivateFiles.closeFile(file);
+        if (LinuxFiles.AVAILABLE && new LinuxFiles().reserve(file, bytes, STEP_BYTES)) return;
+        try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+            byte[] zeros = new byte[STEP_BYTES / 128];
+            for (int written = 0; written < STEP_BYTES; written += zeros.length) out.write(zeros);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.node.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.spi.storage.DiskSpace;
@@ -24,6 +25,16 @@ class BallastTest {
         assertThat(stepsAfter(GIB / 16, STORE_BYTES)).isZero();
         assertThat(stepsAfter(GIB, STORE_BYTES)).isEqualTo(2);
         assertThat(stepsAfter(GIB, 0)).isEqualTo(1);
+    }
+
+    @Test
+    void itTakesItsBlocksAndIsNotSparse() throws IOException, InterruptedException {
+        long steps = stepsAfter(GIB, STORE_BYTES);
+
+        Process usage = new ProcessBuilder("du", "-k", folder.resolve("ballast").toString()).start();
+        String kibibytes = new String(usage.getInputStream().readAllBytes(), UTF_8).replaceAll("(?s)\\s.*", "");
+        assertThat(usage.waitFor()).isZero();
+        assertThat(Long.parseLong(kibibytes) << 10).isGreaterThanOrEqualTo(steps * Ballast.STEP_BYTES);
     }
 
     private long stepsAfter(long freeBytes, long storeBytes) throws IOException {

@@ -35,7 +35,7 @@ public final class FileDisk implements Disk {
     private final FileStore volume;
     private final int blockBytes;
     /** Null with direct I/O. */
-    private final @Nullable PageCache cache;
+    private final @Nullable LinuxFiles cache;
 
     private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -47,7 +47,7 @@ public final class FileDisk implements Disk {
 
     private FileDisk(Path folder, DiskIo io, LongFunction<MemorySegment> memory) throws IOException {
         this.memory = memory;
-        this.cache = io == DiskIo.BUFFERED ? new PageCache() : null;
+        this.cache = io == DiskIo.BUFFERED ? new LinuxFiles() : null;
         this.folder = folder;
         volume = Files.getFileStore(folder);
         blockBytes = (int) volume.getBlockSize();
@@ -132,7 +132,7 @@ public final class FileDisk implements Disk {
         // over.
         if (cache != null && channel.size() > 0) {
             channel.force(false);
-            cache.forget(folder.resolve(name));
+            cache.forgetCached(folder.resolve(name));
         }
         return new OpenFile(channel);
     }
