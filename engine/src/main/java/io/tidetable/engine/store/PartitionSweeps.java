@@ -30,15 +30,17 @@ public final class PartitionSweeps {
             long oldest,
             IntToLongFunction reportedAfter,
             IntFunction<UnfiredTimers> unfired) {
-        List<SweepRules.Rule> byTable = rulesOf(epoch, timeMillis, reportedAfter, unfired);
-        for (int number = 0; number < byTable.size(); number++) {
-            SweepRules.Rule rule = byTable.get(number);
+        boolean anyDeadline = false;
+        for (int number = 0; number < partition.tableCount(); number++) {
             VersionedTable table = partition.existing(number);
             if (table == null) continue;
+            SweepRules.Rule rule = ruleOf(number, epoch, timeMillis, reportedAfter, unfired);
             table.heap.shrink();
             table.sweeper.step(epoch, rule.timeMillis(), floor, checkpointed, rule.leavesExpired(), rule.unfired());
+            anyDeadline |= table.sweeper.hasMetDeadline();
         }
-        rules.add(epoch, byTable, oldest);
+        // The rules concern only rows that expire.
+        if (anyDeadline) rules.add(epoch, rulesOf(epoch, timeMillis, reportedAfter, unfired), oldest);
     }
 
     /** Whether a load has added so much since its last {@link #sweepAll} that another costs little beside it. For the writer. */
@@ -80,12 +82,21 @@ public final class PartitionSweeps {
         int count = partition.tableCount();
         List<SweepRules.Rule> byTable = new ArrayList<>(count);
         for (int number = 0; number < count; number++)
-            byTable.add(new SweepRules.Rule(
-                    epoch,
-                    partition.store.sweepMillis(number, timeMillis),
-                    reportedAfter.applyAsLong(number),
-                    unfired.apply(number)));
+            byTable.add(ruleOf(number, epoch, timeMillis, reportedAfter, unfired));
         return byTable;
+    }
+
+    private SweepRules.Rule ruleOf(
+            int table,
+            long epoch,
+            long timeMillis,
+            IntToLongFunction reportedAfter,
+            IntFunction<UnfiredTimers> unfired) {
+        return new SweepRules.Rule(
+                epoch,
+                partition.store.sweepMillis(table, timeMillis),
+                reportedAfter.applyAsLong(table),
+                unfired.apply(table));
     }
 
     private long rowBytes() {

@@ -32,6 +32,7 @@ final class Sweeper {
 
     private long left;
     private boolean inspecting;
+    private boolean metDeadline;
 
     // The epoch of the last step, and where that step began.
     private long steppedIn;
@@ -53,7 +54,13 @@ final class Sweeper {
         return forgottenThrough;
     }
 
+    /** Whether the table has ever had a row that expires. */
+    boolean hasMetDeadline() {
+        return metDeadline;
+    }
+
     void noteDeadline(long timeMillis) {
+        metDeadline |= timeMillis != Long.MAX_VALUE;
         earliestDeadline = Math.min(earliestDeadline, timeMillis);
     }
 

@@ -92,10 +92,10 @@ public final class VersionLog {
         sparePages.add(entry & PAGE);
     }
 
-    /** Once an epoch, before pages are taken back: gives up spare ones, beyond as many as the last epoch filled.
+    /** Once an epoch, before pages are taken back: gives up spare ones, beyond twice as many as the last epoch filled.
      * Pages come back unevenly, none in one epoch and twice as many in the next. */
     public void shrink() {
-        int kept = limit == 0 ? 0 : Math.max(pages.size(), sparePages.size() / 2);
+        int kept = limit == 0 ? 0 : Math.max(2 * pages.size(), sparePages.size() / 2);
         leavePage();
         while (sparePages.size() > kept) heap.closePage((int) sparePages.removeLast());
     }
