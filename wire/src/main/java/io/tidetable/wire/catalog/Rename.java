@@ -20,7 +20,7 @@ public record Rename(int dropped, int successor) {
 
     /** The pairs of which an event may not give the dropped field alone. */
     public static List<Rename> replaced(SourceNames names, List<Catalog.Field> fields) {
-        return among(fields, names.replaced());
+        return names.former().isEmpty() ? List.of() : among(fields, names.replaced());
     }
 
     /** A replaced name that no job has declared has no number, and no packed event has a value for it. */
