@@ -2,7 +2,6 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Request;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.UUID;
@@ -22,10 +21,6 @@ public final class TimedKey {
 
     /** A key of hexadecimal digits alone is a hash or a number. No ULID from 2023 to 2038 looks like that. */
     private static final Pattern ULID = Pattern.compile("(?i)(?![0-9a-f]+$)[0-7][" + ULID_DIGITS + "]{25}");
-
-    /** A key that seems older than this only looks like a timed one, as an order number with leading zeros does. */
-    private static final long EARLIEST_MILLIS =
-            Instant.parse("2010-01-01T00:00:00Z").toEpochMilli();
 
     private TimedKey() {}
 
@@ -48,7 +43,8 @@ public final class TimedKey {
         } else if (ULID.matcher(text).matches()) {
             for (int at = 0; at < ULID_TIME_CHARS; at++)
                 millis = millis << 5 | ULID_DIGITS.indexOf(Character.toUpperCase(text.charAt(at)));
-        }
-        return millis >= EARLIEST_MILLIS ? Optional.of(millis) : Optional.empty();
+        } else return Optional.empty();
+        // A clock that was never set still dates its keys, and 0 stands for no time.
+        return Optional.of(Math.max(1, millis));
     }
 }

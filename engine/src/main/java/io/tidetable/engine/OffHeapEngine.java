@@ -43,6 +43,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     private final Store store;
     private final OffHeap keyMemory = new NativeBlocks();
+    private final OffHeap answerMemory = new NativeBlocks();
     private final Function<JobSpec, Job> jobs;
     private final Watchdog watchdog;
     private final LoadedVersions versions;
@@ -190,6 +191,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public OffHeap keyMemory() {
         return keyMemory;
+    }
+
+    @Override
+    public OffHeap answerMemory() {
+        return answerMemory;
     }
 
     /** Any thread. */

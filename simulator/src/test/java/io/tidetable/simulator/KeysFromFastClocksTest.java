@@ -174,7 +174,7 @@ class KeysFromFastClocksTest extends SmallEpochs {
 
     /** Many random keys read as such ULIDs. By the definition of a key's life, they carry no time. */
     @Test
-    void aUlidThatIsDatedAfter2100LivesAsAKeyWithoutATime() {
+    void aUlidThatIsDatedAfter2100IsRefusedOnceAnyKeyHasBeenForgotten() {
         serve();
         long madeMillis = Request.Update.LATEST_KEY_MILLIS + 1;
         add(madeMillis);
@@ -185,10 +185,7 @@ class KeysFromFastClocksTest extends SmallEpochs {
 
         world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
         while (events < 340) answer(leader(), move(events++));
-        assertThat(add(madeMillis))
-                .isInstanceOfSatisfying(
-                        Reply.Saved.class,
-                        saved -> assertThat(saved.keysKnownSinceMillis()).isPositive());
+        LateRetriesTest.assertExpired(add(madeMillis));
     }
 
     /** That release gave a fingerprint the date of the key's use, and a tag without the table. */

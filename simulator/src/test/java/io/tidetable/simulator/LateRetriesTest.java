@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P2: a retry that comes after its key's lifetime is refused, and is not applied again. */
 class LateRetriesTest extends SmallEpochs {
@@ -122,6 +124,46 @@ class LateRetriesTest extends SmallEpochs {
                     .isNotEqualTo(RequestId.of(update(0, UNTIMED), "").fingerprint());
         });
         for (int key = 2; key < 12; key++) assertThat(add(key, UNTIMED)).isInstanceOf(Reply.Saved.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itDoesNotBringAnErasedRowBackOnceItsKeyIsForgotten(boolean beforeTheErasure) {
+        add(0, UNTIMED);
+        runEpochsElsewhere(20);
+        if (beforeTheErasure) forgetAllKeys();
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+        answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 8, 8, state.committed(), body).erasing());
+        runEpochsElsewhere(3);
+        forgetAllKeys();
+
+        assertExpired(add(0, UNTIMED));
+        owner(partition(ACCOUNT)).kill();
+        world.timeline.runFor(5 * SECOND);
+        assertExpired(add(0, UNTIMED));
+        restartAll();
+        assertExpired(add(0, UNTIMED));
+
+        assertThat(add(1, state.committedMillis())).as("a new key with a time").isInstanceOf(Reply.Saved.class);
+        runEpochsElsewhere(2);
+        assertThat(add(2, UNTIMED))
+                .as("any new key, once the row has been made anew")
+                .isInstanceOf(Reply.Saved.class);
+    }
+
+    private void forgetAllKeys() {
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
+        runEpochsElsewhere(20);
+    }
+
+    /** These leave the row alone, and have no keys. */
+    private void runEpochsElsewhere(int count) {
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(Ledger.TARGETS, ACCOUNT.bytes(), true, List.of()));
+        for (int i = 0; i < count; i++) {
+            var delete = new Request.Update(0, 0, 9, state.committed(), state.committed(), body);
+            assertThat(answer(owner(partition(ACCOUNT)), delete)).isInstanceOf(Reply.Saved.class);
+            world.timeline.runFor(SECOND);
+        }
     }
 
     @Test

@@ -3,13 +3,11 @@ package io.tidetable.core.idempotency;
 import io.tidetable.core.spi.engine.OffHeap;
 import io.tidetable.wire.frame.FingerprintPage;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 
 /**
  * R7: 64 bits of each idempotency key that callers have used in one partition, with the date of its use. They lie off the heap, and
@@ -28,9 +26,6 @@ public final class Fingerprints {
     /** For how long after its date, at most, a key without a fingerprint passes for new whatever has been forgotten. */
     static final long NEW_KEY_SECONDS = 700;
 
-    private static final int MAX_SHARD_ENTRIES = 1 << 14;
-    private static final int MIN_SLOTS = 16;
-
     // How full a shard is when it has grown, when it has been thinned out, and when it must grow.
     private static final double GROWN_LOAD = 0.68;
     private static final double THINNED_LOAD = 0.8;
@@ -45,12 +40,10 @@ public final class Fingerprints {
 
     private final OffHeap memory;
 
-    /** By a fingerprint's first bits. Its length is a power of two, or 0 until the first key comes. */
-    private Shard[] directory = {};
+    private final Directory<FingerprintShard> directory = new Directory<>();
 
-    private long salt;
-    private long bytes;
     private boolean closed;
+    private int erasures;
     private long strays = RowTag.NONE;
 
     /** Keys with this date or an earlier one may have been dropped. */
@@ -85,8 +78,8 @@ public final class Fingerprints {
     }
 
     /** Brings what {@link #contains} looks at first into the cache. The caller must make some use of the result. Only for the writer. */
-    public long load(long fingerprint) {
-        return directory.length == 0 ? 0 : shardOf(fingerprint).load(fingerprint);
+    long load(long fingerprint) {
+        return directory.isEmpty() ? 0 : directory.shardOf(fingerprint).load(fingerprint);
     }
 
     /** A key that was made after this time is here if it was used, unless its row was erased. It is 0 if none is missing. Any thread. */
@@ -96,7 +89,7 @@ public final class Fingerprints {
 
     /** The same for a key of a row with that tag, erased or not. */
     public synchronized long knownSinceMillis(long tag) {
-        return madeSince(Math.max(forgottenSeconds, dateOf(erasureMark(tag))));
+        return madeSince(Math.max(forgottenSeconds, dateOf(ErasureMarks.ofRow(tag))));
     }
 
     /** Whether any row here may have been erased. Any thread. */
@@ -110,12 +103,12 @@ public final class Fingerprints {
 
     /** Whether an erasure has dropped a key with that tag which may have been an early key, although it was not stored as one. */
     boolean hasLostUndatedKey(long tag) {
-        return contains(undatedMark(tag));
+        return contains(ErasureMarks.ofUndatedKeys(tag));
     }
 
     /** True for each fingerprint with that tag that an erasure has dropped, and for one in 65,536 others for each of those. */
     boolean mayHaveErased(long fingerprint, long tag) {
-        return contains(keyMark(fingerprint, tag));
+        return contains(ErasureMarks.ofKey(fingerprint, tag));
     }
 
     /**
@@ -127,36 +120,38 @@ public final class Fingerprints {
     public synchronized void forget(LongPredicate tags, LongPredicate undated) {
         Map<Long, Long> marks = new TreeMap<>();
         Filter kept = (_, _, tag) -> !tags.test(tag) && !RowTag.isUnknown(tag);
-        for (Shard shard : shards()) {
+        for (FingerprintShard shard : directory.shards()) {
             boolean[] dropsAny = {false};
             shard.forEach((fingerprint, seconds, tag) -> {
                 if (kept.keeps(fingerprint, seconds, tag)) return;
                 dropsAny[0] = true;
                 if (RowTag.isUnknown(tag)) forgottenSeconds = Math.max(forgottenSeconds, seconds);
                 else {
-                    marks.merge(erasureMark(tag), seconds, Math::max);
-                    marks.merge(keyMark(fingerprint, tag), seconds, Math::max);
+                    marks.merge(ErasureMarks.ofRow(tag), seconds, Math::max);
+                    marks.merge(ErasureMarks.ofKey(fingerprint, tag), seconds, Math::max);
                 }
-                if (undated.test(tag)) marks.merge(undatedMark(tag), seconds, Math::max);
+                if (undated.test(tag)) marks.merge(ErasureMarks.ofUndatedKeys(tag), seconds, Math::max);
             });
             if (dropsAny[0]) rebuild(shard, kept, THINNED_LOAD);
         }
         strays = RowTag.NONE;
+        erasures++;
         marks.forEach((mark, seconds) -> put(mark, seconds, RowTag.NONE));
     }
 
-    /** Rows share a mark, so it says too little to confirm a guess. Another row's mark only shortens how far back a row's keys count as known. */
-    private static long erasureMark(long tag) {
-        return of(-1, -RowTag.blurred(tag));
+    /** How often {@link #forget} has been called. */
+    synchronized int erasures() {
+        return erasures;
     }
 
-    /** It adds sixteen bits of the fingerprint to the row's mark. Whoever tries many keys finds a match for any row with that mark. */
-    private static long keyMark(long fingerprint, long tag) {
-        return of(-3, (long) RowTag.blurred(tag) << Character.SIZE | (char) fingerprint);
+    /** Call after {@link #forget}, which has found nothing of a row whose keys had all been forgotten. */
+    synchronized void markIfAnyIsForgotten(List<Long> tags) {
+        if (forgottenSeconds > 0) for (long tag : tags) put(ErasureMarks.ofRow(tag), forgottenSeconds, RowTag.NONE);
     }
 
-    private static long undatedMark(long tag) {
-        return of(-2, -RowTag.blurred(tag));
+    /** True for each erased row that has ever had a key, and for one in 65,536 other rows for each of those. */
+    boolean isMarked(long tag) {
+        return contains(ErasureMarks.ofRow(tag));
     }
 
     /** As {@link IdempotencyTable#strays}, of the fingerprints that have come since the last erasure. */
@@ -165,14 +160,14 @@ public final class Fingerprints {
     }
 
     public synchronized long bytes() {
-        return bytes;
+        return directory.bytes();
     }
 
     /** About how much memory its early keys take, in shards where none may go at that batch time. */
     synchronized long earlyBytes(long nowMillis) {
-        return shards().stream()
+        return directory.shards().stream()
                 .filter(shard -> shard.earlyCount > 0 && shard.oldestEarlySeconds > passedSeconds(nowMillis))
-                .mapToLong(shard -> (long) shard.slots * Shard.SLOT_BYTES * shard.earlyCount / shard.count)
+                .mapToLong(shard -> shard.bytes.byteSize() * shard.earlyCount / shard.count)
                 .sum();
     }
 
@@ -183,7 +178,8 @@ public final class Fingerprints {
     /** The date of the oldest key that may go at that batch time, in seconds; the largest long if there is none. */
     synchronized long oldestSeconds(long nowMillis) {
         long oldest = Long.MAX_VALUE;
-        for (Shard shard : directory) oldest = Math.min(oldest, shard.oldestDroppable(passedSeconds(nowMillis)));
+        for (FingerprintShard shard : directory.shards())
+            oldest = Math.min(oldest, shard.oldestDroppable(passedSeconds(nowMillis)));
         return oldest;
     }
 
@@ -192,22 +188,26 @@ public final class Fingerprints {
         long oldest = oldestSeconds(nowMillis);
         if (oldest == Long.MAX_VALUE) return 0;
         long passed = passedSeconds(nowMillis);
-        Shard shard = Stream.of(directory)
+        FingerprintShard shard = directory.shards().stream()
                 .min(Comparator.comparingLong(each -> each.oldestDroppable(passed)))
                 .orElseThrow();
         long through = oldest + Math.max(0, shard.newestSeconds - oldest) / DROP_DIVISOR;
         long earlyThrough = shard.oldestEarlySeconds > passed ? 0 : oldest + (passed - oldest) / DROP_DIVISOR;
         forgottenSeconds = Math.max(forgottenSeconds, Math.max(through, earlyThrough));
-        rebuild(shard, (_, seconds, tag) -> seconds > (RowTag.isEarly(tag) ? earlyThrough : through), THINNED_LOAD);
-        return (long) shard.slots * Shard.SLOT_BYTES;
+        rebuild(
+                shard,
+                (fingerprint, seconds, tag) -> seconds > (RowTag.isEarly(tag) ? earlyThrough : through)
+                        || FingerprintShard.staysForGood(fingerprint, tag),
+                THINNED_LOAD);
+        return shard.bytes.byteSize();
     }
 
     /** @param position 0, or the {@link FingerprintPage#next} of the page before, whatever has been added or dropped since */
     public synchronized FingerprintPage page(long position) {
         if (closed) throw new IllegalStateException("these fingerprints have been freed");
-        if (directory.length == 0)
+        if (directory.isEmpty())
             return new FingerprintPage(FingerprintPage.blank(forgottenSeconds, 0), FingerprintPage.END);
-        Shard shard = shardOf(position << Integer.SIZE);
+        FingerprintShard shard = directory.shardOf(position << Integer.SIZE);
         byte[] page = FingerprintPage.blank(forgottenSeconds, shard.count);
         ByteBuffer out = FingerprintPage.keysOf(page);
         shard.forEach((fingerprint, seconds, tag) -> FingerprintPage.put(out, fingerprint, seconds, tag));
@@ -221,36 +221,23 @@ public final class Fingerprints {
     }
 
     public synchronized void close() {
-        shards().forEach(Shard::free);
-        directory = new Shard[0];
-        bytes = 0;
+        directory.clear();
         closed = true;
-    }
-
-    private List<Shard> shards() {
-        return Stream.of(directory).distinct().toList();
-    }
-
-    private int placeOf(long fingerprint) {
-        return (int) Math.unsignedMultiplyHigh(fingerprint, directory.length);
-    }
-
-    private Shard shardOf(long fingerprint) {
-        return directory[placeOf(fingerprint)];
     }
 
     /** 0 if it is not here. */
     private long dateOf(long fingerprint) {
-        if (directory.length == 0) return 0;
-        Shard shard = shardOf(fingerprint);
+        if (directory.isEmpty()) return 0;
+        FingerprintShard shard = directory.shardOf(fingerprint);
         int slot = shard.slotOf(fingerprint);
         return shard.fingerprint(slot) == 0 ? 0 : shard.seconds(slot);
     }
 
     private void put(long fingerprint, long seconds, long tag) {
         if (closed) return;
-        if (directory.length == 0) directory = new Shard[] {newShard(0, 0, MIN_SLOTS)};
-        Shard shard = shardOf(fingerprint);
+        if (directory.isEmpty())
+            directory.begin(new FingerprintShard(memory, 0, 0, Shard.MIN_SLOTS, mix(fingerprint) | 1));
+        FingerprintShard shard = directory.shardOf(fingerprint);
         int slot = shard.slotOf(fingerprint);
         boolean isMark = tag == RowTag.NONE;
         if (isMark) hasErasureMarks = true;
@@ -263,48 +250,46 @@ public final class Fingerprints {
         else if (!RowTag.isUnknown(tag)) shard.put(slot, fingerprint, shard.seconds(slot), tag);
     }
 
-    private void grow(Shard full) {
-        if (full.count < MAX_SHARD_ENTRIES || full.depth == Short.SIZE) {
+    private void grow(FingerprintShard full) {
+        if (!full.splitsAt(full.count)) {
             rebuild(full, (_, _, _) -> true, GROWN_LOAD);
             return;
         }
-        if (1 << full.depth == directory.length) {
-            Shard[] halves = directory;
-            directory = new Shard[2 * halves.length];
-            Arrays.setAll(directory, place -> halves[place / 2]);
-        }
-        long bit = Long.MIN_VALUE >>> full.depth;
-        copy(full, full.depth + 1, full.prefix, (fingerprint, _, _) -> (fingerprint & bit) == 0, GROWN_LOAD);
-        copy(full, full.depth + 1, full.prefix | bit, (fingerprint, _, _) -> (fingerprint & bit) != 0, GROWN_LOAD);
-        free(full);
+        long bit = full.nextBit();
+        directory.replace(
+                full,
+                List.of(
+                        copy(
+                                full,
+                                full.depth + 1,
+                                full.prefix,
+                                (fingerprint, _, _) -> (fingerprint & bit) == 0,
+                                GROWN_LOAD),
+                        copy(
+                                full,
+                                full.depth + 1,
+                                full.prefix | bit,
+                                (fingerprint, _, _) -> (fingerprint & bit) != 0,
+                                GROWN_LOAD)));
     }
 
-    private void rebuild(Shard old, Filter filter, double load) {
-        copy(old, old.depth, old.prefix, filter, load);
-        free(old);
+    private void rebuild(FingerprintShard old, Filter filter, double load) {
+        directory.replace(old, List.of(copy(old, old.depth, old.prefix, filter, load)));
     }
 
     /** Makes the shard of a prefix from those entries of another that pass the filter. */
-    private void copy(Shard from, int depth, long prefix, Filter filter, double load) {
-        int[] kept = {0};
-        from.forEach((fingerprint, seconds, tag) -> kept[0] += filter.keeps(fingerprint, seconds, tag) ? 1 : 0);
-        Shard shard = newShard(depth, prefix, Math.max(MIN_SLOTS, (int) Math.ceil(kept[0] / load)));
-        from.forEach((fingerprint, seconds, tag) -> {
-            if (filter.keeps(fingerprint, seconds, tag))
-                shard.put(shard.slotOf(fingerprint), fingerprint, seconds, tag);
-        });
-        int first = placeOf(prefix);
-        Arrays.fill(directory, first, first + (directory.length >>> depth), shard);
-    }
-
-    private Shard newShard(int depth, long prefix, int slots) {
-        bytes += (long) slots * Shard.SLOT_BYTES;
-        salt = mix(salt + memory.usedBytes() + 1);
-        return new Shard(memory, depth, prefix, slots, salt | 1);
-    }
-
-    private void free(Shard shard) {
-        bytes -= (long) shard.slots * Shard.SLOT_BYTES;
-        shard.free();
+    private FingerprintShard copy(FingerprintShard from, int depth, long prefix, Filter filter, double load) {
+        int[] kept = new int[from.count];
+        int count = 0;
+        for (int slot = 0; slot < from.slots; slot++) {
+            long fingerprint = from.fingerprint(slot);
+            if (fingerprint != 0 && filter.keeps(fingerprint, from.seconds(slot), from.tag(slot))) kept[count++] = slot;
+        }
+        var shard = new FingerprintShard(memory, depth, prefix, Shard.slotsFor(count, load), from.salt);
+        for (int i = 0; i < count; i++) {
+            long fingerprint = from.fingerprint(kept[i]);
+            shard.put(shard.slotOf(fingerprint), fingerprint, from.seconds(kept[i]), from.tag(kept[i]));
+        }
+        return shard;
     }
 }

@@ -8,6 +8,7 @@ import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.RowUpdateReader;
+import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,13 @@ final class IdEntries {
     static final int PAGE_ENTRIES = 1 << 15;
     /** No id that a client made lives longer. */
     static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
+
+    /**
+     * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
+     * stay. Checkpoints of earlier releases have none. The second word is 0, except in a checkpoint's
+     * {@linkplain IdempotencyTable#opening first entry}.
+     */
+    static final long DATE = -1;
 
     private IdEntries() {}
 
@@ -70,6 +78,19 @@ final class IdEntries {
 
     static long expiresAt(long[] entries, int at) {
         return IdLife.expires(entries[at + LIFE], entries[at + STAMP]);
+    }
+
+    static IdempotencyTable.Answer answerAt(long[] entries, int at) {
+        return new IdempotencyTable.Answer(
+                entries[at + BODY], entries[at + STAMP], entries[at + POSITION], expiresAt(entries, at));
+    }
+
+    static byte[] dateEntry(long untilMillis, long unansweredMillis) {
+        return ByteBuffer.allocate(WIDTH * Long.BYTES)
+                .putLong(untilMillis)
+                .putLong(unansweredMillis)
+                .putLong(STAMP * Long.BYTES, DATE)
+                .array();
     }
 
     private static LongBuffer keysOf(LogEntry carrier, List<byte[]> fingerprints) {

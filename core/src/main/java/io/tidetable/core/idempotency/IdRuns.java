@@ -19,17 +19,16 @@ final class IdRuns {
     private static final int PAGE_EPOCHS = 16;
 
     /** Oldest first. None expires before the one before it. */
-    private final Deque<IdPage> pages = new ArrayDeque<>(0);
+    private final Deque<RunPage> pages = new ArrayDeque<>(0);
 
     /** @param entries one epoch's, and no more than a page holds */
     void add(long[] entries, long expires, long untilMillis) {
         long stamp = entries[STAMP];
         int count = entries.length / WIDTH;
-        IdPage page = pages.peekLast();
+        RunPage page = pages.peekLast();
         long expiresBefore = page == null ? 0 : page.expires;
         if (page == null || page.room() < count || stamp < page.firstStamp || stamp >= page.firstStamp + PAGE_EPOCHS) {
-            page = IdPage.unindexed(
-                    stamp, Math.clamp(page == null ? 0 : likelyCount(page, stamp), count, PAGE_ENTRIES));
+            page = new RunPage(stamp, Math.clamp(page == null ? 0 : likelyCount(page, stamp), count, PAGE_ENTRIES));
             pages.add(page);
         }
         page.addAll(entries);
@@ -46,12 +45,12 @@ final class IdRuns {
         while (!pages.isEmpty() && over.test(pages.getFirst())) pages.removeFirst();
     }
 
-    long earliestExpiry() {
-        return pages.isEmpty() ? Long.MAX_VALUE : pages.getFirst().expires;
+    long earliestUntilMillis() {
+        return pages.isEmpty() ? Long.MAX_VALUE : pages.getFirst().untilMillis;
     }
 
     /** Oldest first. */
-    SequencedCollection<IdPage> pages() {
+    SequencedCollection<RunPage> pages() {
         return pages;
     }
 }

@@ -1,15 +1,13 @@
 package io.tidetable.core.idempotency;
 
-import static io.tidetable.core.idempotency.IdEntries.BODY;
+import static io.tidetable.core.idempotency.IdEntries.DATE;
 import static io.tidetable.core.idempotency.IdEntries.HIGH;
 import static io.tidetable.core.idempotency.IdEntries.LIFE;
 import static io.tidetable.core.idempotency.IdEntries.LOW;
-import static io.tidetable.core.idempotency.IdEntries.PAGE_ENTRIES;
-import static io.tidetable.core.idempotency.IdEntries.POSITION;
-import static io.tidetable.core.idempotency.IdEntries.SHORT_LIFE_EPOCHS;
 import static io.tidetable.core.idempotency.IdEntries.STAMP;
 import static io.tidetable.core.idempotency.IdEntries.TAG;
 import static io.tidetable.core.idempotency.IdEntries.WIDTH;
+import static io.tidetable.core.idempotency.IdEntries.answerAt;
 import static io.tidetable.core.idempotency.IdEntries.expiresAt;
 
 import io.tidetable.core.member.Context;
@@ -26,10 +24,8 @@ import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.frame.FingerprintPage;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,12 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R7: the request ids that a partition has applied, with their answers. They lie in append-only pages, which expire
- * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
+ * whole, so a checkpoint can read them beside the writer.
  *
  * <p>An id's life is a number of epochs, without the {@link UncountedEpochs}. Only the latest of those are known, so an id
  * also stays until batch time has gone on by as many intervals.
  *
- * <p>Ids that clients made for themselves lie apart, in {@link IdRuns}.
+ * <p>An epoch that has only ids which clients made for themselves puts them in {@link IdRuns}. All other ids are {@link Answers}.
  *
  * <p>An id that stands for a caller's key also goes into the {@link Fingerprints}, where it outlasts its answer.
  */
@@ -76,63 +72,22 @@ public final class IdempotencyTable {
         }
     }
 
-    public record Entry(long high, long low, Answer answer, long rowTag) {}
-
-    /**
-     * The first entries of a page, which never change, except that an erasure may change a tag.
-     *
-     * @param untilMillis the batch time until which they stay at least
-     */
-    public record Slice(long[] entries, int count, long untilMillis) {
-        /** The real time for which they must stay, from that batch time on. */
-        public long millisLeft(long timeMillis) {
-            return (long) ((untilMillis - timeMillis) / BATCH_TIME_PACE);
-        }
-
-        public void forEach(Consumer<Entry> visitor) {
-            for (int at = 0; at < count * WIDTH; at += WIDTH)
-                visitor.accept(
-                        new Entry(entries[at + HIGH], entries[at + LOW], answerAt(entries, at), entries[at + TAG]));
-        }
-
-        /** The entries that were applied after that committed epoch, behind a {@link #DATE} if there are any. */
-        public byte[] encode(long since) {
-            int later = 0;
-            for (int at = 0; at < count * WIDTH; at += WIDTH) if (entries[at + STAMP] > since) later++;
-            ByteBuffer out = ByteBuffer.allocate(later == 0 ? 0 : (later + 1) * WIDTH * Long.BYTES);
-            for (int at = 0; at < count * WIDTH; at += WIDTH) {
-                if (entries[at + STAMP] <= since) continue;
-                if (out.position() == 0) out.put(dateEntry(untilMillis, 0));
-                for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
-            }
-            return out.array();
-        }
-    }
-
-    /**
-     * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
-     * stay. Checkpoints of earlier releases have none. The second word of a checkpoint's {@linkplain #opening first entry} is
-     * {@link #unansweredMillis}, and is 0 in all others.
-     */
-    private static final long DATE = -1;
-
     /** How fast batch time runs at most, against real time. */
-    private static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
+    static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
+
+    /** So many new ids have their cache misses overlap. */
+    private static final int STRIDE = 16;
 
     private final double intervalMillis;
     private final Fingerprints fingerprints;
-    private final List<IdPage> pages = new ArrayList<>(0);
-
+    private final Answers answers;
     private final IdRuns runs = new IdRuns();
 
-    // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
-    private @Nullable IdPage openForShort;
-    private @Nullable IdPage openForLong;
+    /** No page expires until this batch time has passed, so most commits look at none. */
+    private long earliestUntilMillis = Long.MAX_VALUE;
 
-    // These let the usual look-up and commit leave all pages alone but the last.
-    private @Nullable IdPage newest;
-    private long expiresBeforeNewest = -1;
-    private long earliestExpiry = Long.MAX_VALUE;
+    @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
+    private long sink;
 
     /** The newest stamp of a caller's key whose page has expired. */
     private long keysExpiredThrough;
@@ -146,9 +101,21 @@ public final class IdempotencyTable {
     /** The range of the stray keys that have gone from memory since the last base checkpoint began, which may still hold them. */
     private long straysInBase = RowTag.NONE;
 
-    public IdempotencyTable(long intervalNanos, OffHeap memory) {
+    public IdempotencyTable(long intervalNanos, OffHeap forAnswers, OffHeap forFingerprints) {
         intervalMillis = intervalNanos / 1e6 * BATCH_TIME_PACE;
-        fingerprints = new Fingerprints(memory);
+        answers = new Answers(forAnswers);
+        fingerprints = new Fingerprints(forFingerprints);
+    }
+
+    /** The memory that its {@link Answers} take. */
+    public long answerBytes() {
+        return answers.bytes();
+    }
+
+    /** Frees its memory, but for the pages that a slice holds. It has no writer afterwards. */
+    public void close() {
+        answers.clear();
+        fingerprints.close();
     }
 
     public Fingerprints fingerprints() {
@@ -218,6 +185,15 @@ public final class IdempotencyTable {
                                 RowTag.of(update, context.state().job().catalog())));
     }
 
+    /** Whether the update's row may have been erased, and keys have been forgotten that may have been its own. */
+    public boolean mayHaveForgottenErasedKey(RowUpdateReader update, Context context) {
+        return fingerprints.hasErasureMarks()
+                && fingerprints.knownSinceMillis() > 0
+                && (fingerprints.isMarked(RowTag.inAnyTable(update.keyHash()))
+                        || fingerprints.isMarked(
+                                RowTag.of(update, context.state().job().catalog())));
+    }
+
     private long withAnswers(long since, Context context) {
         return since == 0 ? 0 : Math.min(since, answersSinceMillis(context));
     }
@@ -256,9 +232,9 @@ public final class IdempotencyTable {
             return;
         }
         for (int at = 0; at < applied.entries.length; at += WIDTH) {
+            prefetch(applied.entries, at);
             long life = expiresAt(applied.entries, at) - applied.entries[at + STAMP];
-            add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * intervalMillis));
-            addFingerprint(applied.entries, at, applied.timeMillis);
+            add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * intervalMillis), applied.timeMillis);
         }
         for (byte[] page : applied.restored) {
             fingerprints.restore(page);
@@ -271,17 +247,34 @@ public final class IdempotencyTable {
 
     private void addRun(Applied applied) {
         long life = applied.runExpires - applied.entries[STAMP];
-        runs.add(applied.entries, applied.runExpires, applied.timeMillis + (long) Math.ceil(life * intervalMillis));
-        earliestExpiry = Math.min(earliestExpiry, applied.runExpires);
+        long untilMillis = applied.timeMillis + (long) Math.ceil(life * intervalMillis);
+        runs.add(applied.entries, applied.runExpires, untilMillis);
+        earliestUntilMillis = Math.min(earliestUntilMillis, untilMillis);
     }
 
-    private void addFingerprint(long[] source, int at, long timeMillis) {
-        long tag = source[at + TAG];
-        if (tag == RowTag.NONE || RowTag.isErased(tag)) return;
+    /** At the start of each stride, loads the slots of all its ids. */
+    private void prefetch(long[] source, int from) {
+        if (from % (STRIDE * WIDTH) != 0) return;
+        long sum = 0;
+        for (int at = from; at < Math.min(source.length, from + STRIDE * WIDTH); at += WIDTH)
+            sum += load(Fingerprints.of(source[at + HIGH], source[at + LOW]));
+        sink += sum;
+    }
+
+    /** @param usedMillis the date for its fingerprint */
+    private void add(long[] source, int at, long untilMillis, long usedMillis) {
         long fingerprint = Fingerprints.of(source[at + HIGH], source[at + LOW]);
+        AnswerPage page = answers.add(source, at, fingerprint);
+        page.untilMillis = Math.max(page.untilMillis, untilMillis);
+        earliestUntilMillis = Math.min(earliestUntilMillis, untilMillis);
+        long tag = source[at + TAG];
+        if (tag == RowTag.NONE) return;
+        long lifeMillis = (long) ((expiresAt(source, at) - source[at + STAMP]) * intervalMillis);
+        page.latestKeyMillis = Math.max(page.latestKeyMillis, untilMillis - lifeMillis + clockLeadMillis(lifeMillis));
+        if (RowTag.isErased(tag)) return;
         long earlyMillis = 1000 * IdLife.earlySeconds(source[at + LIFE]);
         if (earlyMillis > 0) fingerprints.add(fingerprint, earlyMillis, RowTag.early(tag));
-        else fingerprints.add(fingerprint, timeMillis, tag);
+        else fingerprints.add(fingerprint, usedMillis, tag);
     }
 
     /** Drops the fingerprints of those rows. Their ids stay for their life, under a tag from which a load makes no fingerprint. */
@@ -290,7 +283,8 @@ public final class IdempotencyTable {
         LongPredicate isErased = among(tags).or(isUndated);
         straysInBase = strays();
         fingerprints.forget(isErased, isUndated);
-        for (IdPage page : pages) page.erase(isErased);
+        fingerprints.markIfAnyIsForgotten(tags);
+        answers.pages().forEach(page -> page.erase(isErased));
         baseDue = true;
     }
 
@@ -301,19 +295,19 @@ public final class IdempotencyTable {
 
     /** A {@link RowTag} whose range covers the rows of all stray keys here, or {@link RowTag#NONE}. */
     public long strays() {
-        return pages.stream()
+        return answers.pages()
                 .mapToLong(page -> page.strays)
                 .reduce(RowTag.widen(straysInBase, fingerprints.strays()), RowTag::widen);
     }
 
     /** The stamp of the oldest id that it holds of an erased row, or the largest long. */
     public long oldestErasedStamp() {
-        return pages.stream().mapToLong(page -> page.oldestErasedStamp).min().orElse(Long.MAX_VALUE);
+        return answers.pages().mapToLong(page -> page.oldestErasedStamp).min().orElse(Long.MAX_VALUE);
     }
 
     /** The batch time until which it holds such an id at least, or 0. */
     public long erasedUntilMillis() {
-        return pages.stream()
+        return answers.pages()
                 .filter(page -> page.oldestErasedStamp != Long.MAX_VALUE)
                 .mapToLong(page -> page.untilMillis)
                 .max()
@@ -330,96 +324,55 @@ public final class IdempotencyTable {
         straysInBase = RowTag.NONE;
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private void add(long[] source, int at, long untilMillis) {
-        long life = expiresAt(source, at) - source[at + STAMP];
-        IdPage page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
-        // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
-        if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] > page.firstStamp + life / 3) {
-            page = new IdPage(source[at + STAMP]);
-            if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
-            else openForLong = page;
-            pages.add(page);
-            earliestExpiry = Math.min(earliestExpiry, expiresAt(source, at));
-        }
-        if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
-        newest = page;
-        page.add(source, at);
-        page.untilMillis = Math.max(page.untilMillis, untilMillis);
-        if (source[at + TAG] == RowTag.NONE) return;
-        long lifeMillis = (long) (life * intervalMillis);
-        page.latestKeyMillis = Math.max(page.latestKeyMillis, untilMillis - lifeMillis + clockLeadMillis(lifeMillis));
-    }
-
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
     public @Nullable Answer find(long high, long low, long leastExpiry) {
-        for (IdPage run : runs.pages().reversed()) {
+        for (RunPage run : runs.pages().reversed()) {
             if (run.expires < leastExpiry) break;
             int at = run.find(high, low);
             if (at >= 0) return answerAt(run.entries, at);
         }
-        return findInPages(high, low, leastExpiry);
+        return answers.find(high, low, leastExpiry);
     }
 
     /** The same for an id that stands for a caller's key. */
     public @Nullable Answer findKey(long high, long low) {
-        return findInPages(high, low, 0);
+        return answers.find(high, low, 0);
     }
 
-    private @Nullable Answer findInPages(long high, long low, long leastExpiry) {
-        if (newest == null) return null;
-        for (IdPage page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
-            int at = page.expires < leastExpiry ? -1 : page.find(high, low);
-            if (at >= 0) return answerAt(page.entries, at);
-        }
-        return null;
+    /** Brings the slots of a key's answer and fingerprint into the cache. The caller must make some use of the result. */
+    public long load(long fingerprint) {
+        return answers.load(fingerprint) + fingerprints.load(fingerprint);
     }
 
-    /** Brings what {@link #find} looks at first into the cache. The caller must make some use of the result. */
-    public long load(long high, long low) {
-        return newest == null ? 0 : newest.load(high, low);
+    /** The same for an id that is only looked for among the answers. */
+    public long loadAnswer(long fingerprint) {
+        return answers.load(fingerprint);
     }
 
     public void expire(long committed, long timeMillis, UncountedEpochs uncounted) {
-        if (earliestExpiry >= committed) return;
+        if (earliestUntilMillis >= timeMillis) return;
         Predicate<IdPage> over =
                 page -> page.untilMillis < timeMillis && uncounted.lapsed(page.firstStamp, page.expires, committed);
-        for (IdPage page : pages) {
-            if (!over.test(page)) continue;
+        answers.dropWhile(over, page -> {
             keysExpiredThrough = Math.max(keysExpiredThrough, page.lastKeyStamp);
             mayLackAnswersUpTo(page.latestKeyMillis);
             straysInBase = RowTag.widen(straysInBase, page.strays);
-        }
-        pages.removeIf(over);
+        });
         runs.dropWhile(over);
-        earliestExpiry = runs.earliestExpiry();
-        for (IdPage page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
-        if (openForShort != null && over.test(openForShort)) openForShort = null;
-        if (openForLong != null && over.test(openForLong)) openForLong = null;
-        if (newest != null && over.test(newest)) newest = pages.isEmpty() ? null : pages.getLast();
+        earliestUntilMillis = Math.min(answers.earliestUntilMillis(), runs.earliestUntilMillis());
     }
 
-    private static Answer answerAt(long[] entries, int at) {
-        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], expiresAt(entries, at));
-    }
-
-    public List<Slice> slices() {
-        return Stream.concat(pages.stream(), runs.pages().stream())
-                .map(page -> new Slice(page.entries, page.count, page.untilMillis))
+    /** Slices of the pages that have an id with a later stamp than that. The caller must close them. */
+    public List<IdSlice> slicesAfter(long stamp) {
+        return Stream.concat(answers.pages(), runs.pages().stream())
+                .filter(page -> page.lastStamp > stamp)
+                .map(IdSlice::new)
                 .toList();
     }
 
-    /** The entry with which the ids of a checkpoint begin. */
+    /** The entry with which the ids of a checkpoint begin. Its second word is {@link #unansweredMillis}. */
     public byte[] opening() {
-        return dateEntry(0, unansweredMillis);
-    }
-
-    private static byte[] dateEntry(long untilMillis, long unansweredMillis) {
-        return ByteBuffer.allocate(WIDTH * Long.BYTES)
-                .putLong(untilMillis)
-                .putLong(unansweredMillis)
-                .putLong(STAMP * Long.BYTES, DATE)
-                .array();
+        return IdEntries.dateEntry(0, unansweredMillis);
     }
 
     /** Takes the ids of a checkpoint's first chunk. One of 0.7.0 or before has no {@link #opening}, so it may lack the answer of any earlier key. */
@@ -451,8 +404,7 @@ public final class IdempotencyTable {
             }
             if (untagged)
                 entry[TAG] = IdEntries.mayBeCallersKey(entry[STAMP], entry[LIFE]) ? RowTag.UNKNOWN : RowTag.NONE;
-            add(entry, 0, untilMillis);
-            addFingerprint(entry, 0, Math.max(untilMillis, leastMillis));
+            add(entry, 0, untilMillis, Math.max(untilMillis, leastMillis));
         }
     }
 }

@@ -1,117 +1,57 @@
 package io.tidetable.core.idempotency;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
 import io.tidetable.core.spi.engine.OffHeap;
-import io.tidetable.wire.frame.FingerprintPage;
 import java.lang.foreign.MemorySegment;
 
-/**
- * The fingerprints of one partition that start with the same bits, in a table of a fixed size with linear probing. A look-up of a
- * new key reads only the first part of the block.
- *
- * <pre>
- * for each slot, its fingerprint or 0: long | for each slot, its date: unsigned int, and its {@link RowTag}: long
- * </pre>
- */
-final class Shard {
-    static final int SLOT_BYTES = Long.BYTES + Integer.BYTES + Long.BYTES;
+/** The part of a hash table whose hashes start with the same bits. It lies off the heap, has a fixed size, and uses linear probing. */
+abstract class Shard {
+    static final int MIN_SLOTS = 16;
 
-    private static final int DETAIL_BYTES = SLOT_BYTES - Long.BYTES;
+    /** A shard with so many entries is split instead of growing, so rebuilding one never takes long. */
+    private static final int MAX_ENTRIES = 1 << 14;
 
-    /** How many leading bits its fingerprints share. */
+    private static final int MAX_DEPTH = Short.SIZE;
+
+    /** How many leading bits its hashes share. */
     final int depth;
 
     /** Those bits, followed by zeros. */
     final long prefix;
 
     final int slots;
+    final MemorySegment bytes;
+    private final Runnable free;
 
-    private final OffHeap.Block block;
-    private final MemorySegment bytes;
-    private final long salt;
-
+    /** The slots in use. One must always be free. */
     int count;
-    int earlyCount;
-    long oldestEarlySeconds = Long.MAX_VALUE;
 
-    // These leave out early keys.
-    long oldestSeconds = Long.MAX_VALUE;
-    long newestSeconds;
-
-    /** @param salt any odd number. Filling a table in the slot order of another with the same salt would take quadratic time. */
-    Shard(OffHeap memory, int depth, long prefix, int slots, long salt) {
+    Shard(OffHeap memory, int depth, long prefix, int slots, int slotBytes) {
         this.depth = depth;
         this.prefix = prefix;
         this.slots = slots;
-        this.salt = salt;
-        block = memory.allocate((long) slots * SLOT_BYTES);
+        OffHeap.Block block = memory.allocate((long) slots * slotBytes);
         bytes = block.bytes();
+        free = block.free();
     }
 
-    private int home(long fingerprint) {
-        return (int) Math.unsignedMultiplyHigh(fingerprint * salt, slots);
+    static int slotsFor(int entries, double load) {
+        return Math.max(MIN_SLOTS, (int) Math.ceil(entries / load));
     }
 
-    /** The fingerprint's slot, or the free one where it would go. One slot must always be free. */
-    int slotOf(long fingerprint) {
-        int slot = home(fingerprint);
-        for (long held; (held = fingerprint(slot)) != 0 && held != fingerprint; )
-            slot = slot + 1 == slots ? 0 : slot + 1;
-        return slot;
+    final boolean splitsAt(int entries) {
+        return entries >= MAX_ENTRIES && depth < MAX_DEPTH;
     }
 
-    long load(long fingerprint) {
-        return fingerprint(home(fingerprint));
+    /** The bit that tells its two halves apart. */
+    final long nextBit() {
+        return Long.MIN_VALUE >>> depth;
     }
 
-    long fingerprint(int slot) {
-        return bytes.getAtIndex(JAVA_LONG, slot);
+    final int after(int slot) {
+        return slot + 1 == slots ? 0 : slot + 1;
     }
 
-    long seconds(int slot) {
-        return Integer.toUnsignedLong(bytes.get(JAVA_INT_UNALIGNED, details(slot)));
-    }
-
-    long tag(int slot) {
-        return bytes.get(JAVA_LONG_UNALIGNED, details(slot) + Integer.BYTES);
-    }
-
-    private long details(int slot) {
-        return (long) slots * Long.BYTES + (long) slot * DETAIL_BYTES;
-    }
-
-    /** The slot comes from {@link #slotOf}. An early key that is there stays as it is. */
-    void put(int slot, long fingerprint, long seconds, long tag) {
-        if (fingerprint(slot) == 0) count++;
-        else if (RowTag.isEarly(tag(slot))) return;
-        bytes.setAtIndex(JAVA_LONG, slot, fingerprint);
-        bytes.set(JAVA_INT_UNALIGNED, details(slot), (int) seconds);
-        bytes.set(JAVA_LONG_UNALIGNED, details(slot) + Integer.BYTES, tag);
-        if (RowTag.isEarly(tag)) {
-            earlyCount++;
-            oldestEarlySeconds = Math.min(oldestEarlySeconds, seconds);
-        } else {
-            oldestSeconds = Math.min(oldestSeconds, seconds);
-            newestSeconds = Math.max(newestSeconds, seconds);
-        }
-    }
-
-    /** The date of the oldest key that may go, if early keys may go up to that date. It is the largest long if there is none. */
-    long oldestDroppable(long passedSeconds) {
-        return oldestEarlySeconds > passedSeconds ? oldestSeconds : Math.min(oldestSeconds, oldestEarlySeconds);
-    }
-
-    void forEach(FingerprintPage.Visitor visitor) {
-        for (int slot = 0; slot < slots; slot++) {
-            long fingerprint = fingerprint(slot);
-            if (fingerprint != 0) visitor.visit(fingerprint, seconds(slot), tag(slot));
-        }
-    }
-
-    void free() {
-        block.free().run();
+    final void free() {
+        free.run();
     }
 }

@@ -1,7 +1,7 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.idempotency.Fingerprints;
-import io.tidetable.core.idempotency.IdempotencyTable;
+import io.tidetable.core.idempotency.FingerprintCursor;
+import io.tidetable.core.idempotency.IdSlice;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.storage.ChunkId;
@@ -22,9 +22,9 @@ final class CheckpointWriter {
     private final long since;
     private final Rows.Cursor rows;
     private final byte[] opening;
-    private final Iterator<IdempotencyTable.Slice> requests;
-    private final Fingerprints fingerprints;
-    private long position;
+    private final List<IdSlice> slices;
+    private final Iterator<IdSlice> requests;
+    private final FingerprintCursor fingerprints;
     private int part;
 
     /** Call once the replica has pinned an epoch at which it is as of its head. */
@@ -33,9 +33,9 @@ final class CheckpointWriter {
         this.since = since;
         rows = replica.rows.checkpoint(since, replica.pinned);
         opening = replica.idempotency().opening();
-        requests = replica.idempotency().slices().iterator();
-        fingerprints = replica.idempotency.fingerprints();
-        position = checkpoint.base() ? 0 : FingerprintPage.END;
+        slices = replica.idempotency().slicesAfter(since);
+        requests = slices.iterator();
+        fingerprints = new FingerprintCursor(replica.idempotency.fingerprints());
         if (checkpoint.base()) replica.idempotency.baseBegins();
     }
 
@@ -44,10 +44,12 @@ final class CheckpointWriter {
      * call. It gives nothing if the replica has been closed.
      */
     Supplier<Optional<HistoryChunk>> next(int bytes) {
-        if (position == FingerprintPage.END) return () -> part(bytes, new byte[0]);
-        FingerprintPage page = fingerprints.page(position);
-        position = page.next();
-        return () -> part(bytes, page.bytes());
+        byte[] page = hasFingerprintsLeft() ? fingerprints.next() : new byte[0];
+        return () -> part(bytes, page);
+    }
+
+    private boolean hasFingerprintsLeft() {
+        return checkpoint.base() && !fingerprints.done();
     }
 
     private Optional<HistoryChunk> part(int bytes, byte[] page) {
@@ -55,7 +57,9 @@ final class CheckpointWriter {
             var ids = new ByteArrayOutputStream();
             if (part == 0) ids.writeBytes(opening);
             while (requests.hasNext() && ids.size() < bytes)
-                ids.writeBytes(requests.next().encode(since));
+                try (IdSlice slice = requests.next()) {
+                    ids.writeBytes(slice.encode(since));
+                }
             byte[] chunk = rows.done() ? new byte[0] : rows.next(bytes);
             var id = new ChunkId(
                     checkpoint.partition(),
@@ -64,11 +68,16 @@ final class CheckpointWriter {
                     since,
                     checkpoint.epoch(),
                     part++,
-                    rows.done() && !requests.hasNext() && position == FingerprintPage.END);
+                    rows.done() && !requests.hasNext() && !hasFingerprintsLeft());
             return Optional.of(new HistoryChunk(id, List.of(ids.toByteArray(), chunk, page)));
-        } catch (Rows.GoneException closed) {
+        } catch (Rows.GoneException | IdSlice.ClosedException closed) {
             return Optional.empty();
         }
+    }
+
+    /** Call when the checkpoint has ended or been abandoned. A task that is still running then gives nothing. */
+    void close() {
+        slices.forEach(IdSlice::close);
     }
 
     static void restoreRequestIds(HistoryChunk part, Replica replica, long nowMillis) {
@@ -80,6 +89,7 @@ final class CheckpointWriter {
         }
         if (sections.get(2).length > 0) replica.idempotency.fingerprints().restore(sections.get(2));
         replica.idempotency.restore(sections.get(0));
+        replica.expireLoadedIds.run();
     }
 
     static byte[] rowsOf(HistoryChunk part) {

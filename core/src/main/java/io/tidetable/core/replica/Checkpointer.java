@@ -110,6 +110,7 @@ public final class Checkpointer {
                 // A purge may want a base of the very epoch that a recorded delta reaches.
                 && (!job.checkpoint.base() || recorded.base() == job.checkpoint.epoch());
         if (!done && state.placement(replica.partition()).assigned().term() == job.checkpoint.term()) return false;
+        job.writer.close();
         replica.pinned = 0;
         replica.coveredNanos = 0;
         replica.deltaFrom = done && !replica.diverged && !job.partial ? job.checkpoint.epoch() : 0;
@@ -201,9 +202,11 @@ public final class Checkpointer {
         return replica.peak.hasLostOneIn(4) || (replica.peak.hasLostOneIn(32) && pace.shortOfMemory());
     }
 
-    /** Whether epochs must run even without input: to sweep many deleted rows out of memory, or to move a head so that a base can follow. */
+    /** Whether epochs must run even without input: to sweep many deleted rows out of memory, to move a head so that a base can follow, or to let keys expire. */
     public boolean awaitsEpochs() {
-        return state.committed() < sweptByEpoch || awaitsHeads;
+        return state.committed() < sweptByEpoch
+                || awaitsHeads
+                || !replicas.keyBudget().takesKeys();
     }
 
     /** How much of its budget for lineage this node has used. */

@@ -2,7 +2,6 @@ package io.tidetable.core.replica;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.ClusterState;
-import io.tidetable.core.spi.engine.Rows;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,13 +16,13 @@ final class Lifecycle {
     private final ClusterState state;
     private final Loads loads;
     private final StandbyApplier standbyApplier;
-    private final Consumer<Rows> departs;
+    private final Consumer<Replica> departs;
 
     /** Set when a replica begins or ends to serve, or to be readable. */
     boolean rolesChanged;
 
-    /** @param departs gets rows that no worker has, and that are to be freed */
-    Lifecycle(Context context, Loads loads, StandbyApplier standbyApplier, Consumer<Rows> departs) {
+    /** @param departs gets replicas that no worker has, and that are to be freed */
+    Lifecycle(Context context, Loads loads, StandbyApplier standbyApplier, Consumer<Replica> departs) {
         this.context = context;
         this.state = context.state();
         this.loads = loads;
@@ -102,8 +101,7 @@ final class Lifecycle {
     /** Frees a spoiled replica's rows, and gives an empty one if the duty remains. */
     private @Nullable Replica replace(Replica spoiled, Duty duty) {
         standbyApplier.forget(spoiled);
-        departs.accept(spoiled.rows);
-        spoiled.idempotency.fingerprints().close();
+        departs.accept(spoiled);
         rolesChanged |= spoiled.readable;
         if (duty == Duty.NONE) return null;
         Replica empty = new Replica(context, spoiled.partition());

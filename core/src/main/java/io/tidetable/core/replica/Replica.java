@@ -5,6 +5,7 @@ import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.TemporaryReplica;
+import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.core.spi.engine.Rows;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ public final class Replica {
     private final int partition;
     final Rows rows;
     final IdempotencyTable idempotency;
+
+    /** Drops the ids that had expired when it was made. A base and its deltas together hold more than the owner ever did. */
+    final Runnable expireLoadedIds;
+
     final PeakRows peak;
     final ReplayDebt debt;
     final Arrivals arrivals = new Arrivals();
@@ -105,7 +110,13 @@ public final class Replica {
         debt = new ReplayDebt(partition);
         noteWhomItCovers(context);
         idempotency = new IdempotencyTable(
-                context.state().intervalNanos(), context.ports().engine().keyMemory());
+                context.state().intervalNanos(),
+                context.ports().engine().answerMemory(),
+                context.ports().engine().keyMemory());
+        long wholeEpoch = context.state().wholeEpoch();
+        long timeMillis = context.state().committedMillis();
+        UncountedEpochs uncounted = context.state().uncounted();
+        expireLoadedIds = () -> idempotency.expire(wholeEpoch, timeMillis, uncounted);
     }
 
     /** Call when it is made, and when it begins to serve. Most silences are pauses, which end within a stall limit. */
@@ -129,6 +140,12 @@ public final class Replica {
     public IdempotencyTable idempotency() {
         fileRequestIds();
         return idempotency;
+    }
+
+    /** Frees its memory. For a worker, once nothing else has it. */
+    void close() {
+        rows.close();
+        idempotency.close();
     }
 
     /** Remembered for as long as the placement stands, since each epoch asks several times for every standby. */

@@ -2,7 +2,6 @@ package io.tidetable.core.replica;
 
 import io.tidetable.core.history.Batches;
 import io.tidetable.core.history.HistoryReplicator;
-import io.tidetable.core.idempotency.FingerprintBudget;
 import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
@@ -49,6 +48,7 @@ public final class Replicas {
     private final Runnable changed;
     private final Spilling spilling;
     private final StandbyBudget room;
+    private final KeyBudget keyBudget;
     private final Loads loads;
     private final StandbyApplier standbyApplier;
     private final Programs programs;
@@ -61,13 +61,12 @@ public final class Replicas {
     private final List<Replica> notable = new ArrayList<>();
 
     private final Survey<ServingTotals> totals;
-    private final List<Rows> departed = new ArrayList<>();
+    private final List<Replica> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
     private List<Replica> standbys = List.of();
     private volatile StandbyCount standbyCount = StandbyCount.NONE;
     private IntConsumer levelled = _ -> {};
     private long changeDueNanos = Long.MAX_VALUE;
-    private boolean takesEarlyKeys = true;
 
     /** @param changed asks for {@link #reconcile}, because a worker has finished with a replica */
     public Replicas(Context context, Lease lease, HistoryReplicator replicator, Programs programs, Runnable changed) {
@@ -77,6 +76,7 @@ public final class Replicas {
         this.programs = programs;
         spilling = new Spilling(context, this::loading, this::standbys);
         room = new StandbyBudget(context, lease, spilling);
+        keyBudget = new KeyBudget(context, spilling);
         loads = new Loads(context, replicator, programs, room, this::loaded);
         standbyApplier = new StandbyApplier(context, programs, this::stepped);
         lifecycle = new Lifecycle(context, loads, standbyApplier, departed::add);
@@ -176,7 +176,7 @@ public final class Replicas {
 
     /** Call several times a second. It builds standbys when there is room again. When memory is short it spills rows, and then drops standbys. */
     public void tend() {
-        dropOldFingerprints();
+        keyBudget.tend(serving, this::all);
         // Short of room, a node loads one partition at a time, so only the largest excess must fit beside all the rows.
         context.host().reserveMemory(totals().mostExcessBytes());
         spilling.tend();
@@ -193,26 +193,8 @@ public final class Replicas {
         changed.run();
     }
 
-    /** Fingerprints have a share of memory of their own, which does not count against input. */
-    private void dropOldFingerprints() {
-        long used = context.ports().engine().keyMemory().usedBytes();
-        long most = context.host().keyMemoryBytes();
-        long nowMillis = context.state().committedMillis();
-        takesEarlyKeys = FingerprintBudget.takesEarlyKeys(
-                all().map(replica -> replica.idempotency.fingerprints()), used, most, nowMillis);
-        if (!FingerprintBudget.isExceeded(used, most)) return;
-        FingerprintBudget.enforce(
-                all().filter(replica -> !replica.loading && !replica.folding)
-                        .map(replica -> replica.idempotency.fingerprints())
-                        .toList(),
-                used,
-                most,
-                nowMillis);
-    }
-
-    /** Whether there is room for the fingerprints of more keys that are dated ahead. */
-    public boolean takesEarlyKeys() {
-        return takesEarlyKeys;
+    public KeyBudget keyBudget() {
+        return keyBudget;
     }
 
     public Spilling spilling() {
@@ -296,6 +278,8 @@ public final class Replicas {
         }
         for (Replica replica : unserved) {
             long[] scans = pinsOf.apply(replica.rows);
+            // A standby that gets no lineage would keep its answers for good.
+            if (!replica.busy()) replica.idempotency.expire(state.wholeEpoch(), newest.timeMillis(), state.uncounted());
             if (replica.deltaFrom != 0 && !mayOwnAgain(replica)) replica.deltaFrom = 0;
             replica.rows.retain(
                     oldestKept(oldest, scans), scans, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
@@ -349,17 +333,17 @@ public final class Replicas {
     }
 
     /**
-     * Frees the rows of partitions that have left, once no scan reads them. A worker does that, since a node that is fenced frees all it has, while the new terms wait to hear from it.
+     * Frees the rows and keys of partitions that have left, once no scan reads them. A worker does that, since a node that is fenced frees all it has, while the new terms wait to hear from it.
      */
     public void closeDeparted(Predicate<Rows> scanned) {
-        List<Rows> unread = new ArrayList<>();
-        departed.removeIf(rows -> !scanned.test(rows) && unread.add(rows));
+        List<Replica> unread = new ArrayList<>();
+        departed.removeIf(replica -> !scanned.test(replica.rows) && unread.add(replica));
         if (unread.isEmpty()) return;
         context.workers()
                 .run(
                         Workers.Urgency.INPUT,
                         () -> {
-                            unread.forEach(Rows::close);
+                            unread.forEach(Replica::close);
                             return unread;
                         },
                         _ -> {});

@@ -40,9 +40,9 @@ record StandbyBudget(Context context, Lease lease, Spilling spilling) {
         return bytes - spilling.spillableBytes() <= context.host().memoryLeftBytes();
     }
 
-    /** What is left for owned partitions below the level at which standbys go, and so with a margin to where input stops. */
+    /** What is left for owned partitions below the level at which standbys go, and so with a margin to where input stops. A partition's size includes its keys' answers. */
     RowBudget forOwned(int owned, int standbys, boolean loadsWait, boolean building) {
-        long rowBytes = lastingBytes();
+        long rowBytes = lastingBytes() + context.ports().engine().answerMemory().usedBytes();
         long partitionBytes = rowBytes / Math.max(1, owned + standbys);
         long leftBytes = context.host().memoryLeftBytes();
         if (leftBytes > 0)

@@ -1,6 +1,7 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.idempotency.Fingerprints;
+import io.tidetable.core.idempotency.IdSlice;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.idempotency.RestoredKeys;
 import io.tidetable.core.idempotency.RowTag;
@@ -83,7 +84,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                 caller.reply(reads.view().unserved(request.id(), request.partition()));
                 return;
             }
-            List<IdempotencyTable.Slice> slices = idempotency.slices();
+            List<IdSlice> slices = idempotency.slicesAfter(Math.min(request.after(), request.epoch()));
             FingerprintPage fingerprints = request.position() == FingerprintPage.END
                     ? new FingerprintPage(new byte[0], FingerprintPage.END)
                     : idempotency.fingerprints().page(request.position());
@@ -94,7 +95,20 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             context.workers()
                     .run(
                             Workers.Urgency.BACKGROUND,
-                            () -> page(request, slices, fingerprints, keyEpochs, intervalMillis, timeMillis, uncounted),
+                            () -> {
+                                try {
+                                    return page(
+                                            request,
+                                            slices,
+                                            fingerprints,
+                                            keyEpochs,
+                                            intervalMillis,
+                                            timeMillis,
+                                            uncounted);
+                                } finally {
+                                    slices.forEach(IdSlice::close);
+                                }
+                            },
                             caller::reply);
         });
     }
@@ -106,19 +120,20 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     /** Leaves out the ids that clients made for themselves, since such a request names its cluster, and any other refuses it. */
     private static Reply.Keys page(
             Request.ScanKeys request,
-            List<IdempotencyTable.Slice> slices,
+            List<IdSlice> slices,
             FingerprintPage fingerprints,
             long keyEpochs,
             double intervalMillis,
             long timeMillis,
             UncountedEpochs uncounted) {
         List<Stamped> found = new ArrayList<>();
-        // The backup lacks their updates, so a restored cluster must take these keys as new.
-        Set<Long> later = new HashSet<>();
-        for (IdempotencyTable.Slice slice : slices)
+        long through = request.epoch();
+        for (IdSlice slice : slices.stream()
+                .sorted(Comparator.comparingLong(IdSlice::firstStamp))
+                .toList()) {
+            if (slice.firstStamp() > through) break;
             slice.forEach(entry -> {
                 IdempotencyTable.Answer answer = entry.answer();
-                if (answer.stamp() > request.epoch()) later.add(Fingerprints.of(entry.high(), entry.low()));
                 long life = answer.expires() - answer.stamp();
                 long epochsLeft = uncounted.left(answer.stamp(), answer.expires(), request.epoch());
                 long millisLeft = Math.max((long) Math.ceil(epochsLeft * intervalMillis), slice.millisLeft(timeMillis));
@@ -137,17 +152,29 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                                     millisLeft,
                                     entry.rowTag())));
             });
-        found.sort(Comparator.comparingLong(Stamped::stamp));
-        long through = found.size() <= UsedKeys.MOST
-                ? request.epoch()
-                : found.get(UsedKeys.MOST).stamp();
-        List<UsedKeys.Key> keys = found.stream()
-                .takeWhile(one -> one.stamp <= through)
-                .map(Stamped::key)
-                .toList();
-        byte[] page = fingerprints.bytes();
-        if (page.length > 0) page = FingerprintPage.without(page, (fingerprint, _) -> later.contains(fingerprint));
+            if (found.size() <= UsedKeys.MOST) continue;
+            found.sort(Comparator.comparingLong(Stamped::stamp));
+            long last = found.get(UsedKeys.MOST).stamp();
+            found.removeIf(one -> one.stamp > last);
+            through = last;
+        }
+        List<UsedKeys.Key> keys = found.stream().map(Stamped::key).toList();
+        byte[] page = withoutLater(request, slices, fingerprints);
         return new Reply.Keys(
                 request.id(), new UsedKeys(request.partition(), keys, page), through, fingerprints.next());
+    }
+
+    /** The backup lacks the updates after its epoch, so a restored cluster must take their keys as new. */
+    private static byte[] withoutLater(Request.ScanKeys request, List<IdSlice> slices, FingerprintPage page) {
+        if (page.bytes().length == 0) return page.bytes();
+        Set<Long> inPage = new HashSet<>();
+        FingerprintPage.forEach(page.bytes(), (fingerprint, _, _) -> inPage.add(fingerprint));
+        for (IdSlice slice : slices)
+            if (slice.lastStamp() > request.epoch())
+                slice.forEach(entry -> {
+                    if (entry.answer().stamp() > request.epoch())
+                        inPage.remove(Fingerprints.of(entry.high(), entry.low()));
+                });
+        return FingerprintPage.without(page.bytes(), (fingerprint, _) -> !inPage.contains(fingerprint));
     }
 }

@@ -3,7 +3,9 @@ package io.tidetable.core.wal;
 import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.replica.Replica;
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.frame.FingerprintPage;
@@ -14,6 +16,7 @@ import java.util.Optional;
 /** R7: decides whether a caller's key that has no answer in the idempotency table is new, or must be refused as a late retry. */
 final class KnownKeys {
     private static final String ADVICE = "; read the row to see whether an earlier try was applied";
+    private static final String IF_NEW = " If this is a new update and no retry, send it under a new UUID of version 7";
 
     private final Context context;
 
@@ -42,7 +45,8 @@ final class KnownKeys {
     }
 
     /** Empty if the update may be logged. */
-    Optional<String> whyExpired(IncomingUpdate update, IdempotencyTable idempotency) {
+    Optional<String> whyExpired(IncomingUpdate update, Replica replica) {
+        IdempotencyTable idempotency = replica.idempotency();
         Fingerprints fingerprints = idempotency.fingerprints();
         if (fingerprints.contains(fingerprint(update)))
             return Optional.of("this key was used for this row before, and its answer has expired" + ADVICE);
@@ -51,8 +55,18 @@ final class KnownKeys {
         // time.
         boolean timeTells = carriesTime(update) && !idempotency.hasLostUndatedKey(update.body, context);
         if (!timeTells && idempotency.mayHaveErased(fingerprint(update), update.body, context))
-            return Optional.of("this key seems to have been used for this row before an erasure."
-                    + " If this is a new update and no retry, send it under a new UUID of version 7");
+            return Optional.of("this key seems to have been used for this row before an erasure." + IF_NEW);
+        if (!carriesTime(update)
+                && idempotency.mayHaveForgottenErasedKey(update.body, context)
+                && wouldMakeRow(update, replica))
+            return Optional.of(
+                    "this row seems to have been erased, and the keys of its updates have been forgotten, so this may be a retry."
+                            + IF_NEW);
+        if (madeMillis > Request.Update.LATEST_KEY_MILLIS
+                && idempotency.fingerprints().knownSinceMillis() > 0)
+            return Optional.of(
+                    "this key reads as a ULID that is dated after 2100, so it cannot be told from a key that has been forgotten."
+                            + IF_NEW);
         if (isFromFastClock(update) && idempotency.hasLostUndatedKey(update.body, context))
             return Optional.of(
                     ("this key is dated %s, ahead of the node's clock, and an erasure may have dropped such keys"
@@ -63,6 +77,21 @@ final class KnownKeys {
         if (madeMillis > since) return Optional.empty();
         return Optional.of("this key was made at %s, and keys are known only since %s%s"
                 .formatted(time(madeMillis), time(Math.min(since, idempotency.answersSinceMillis(context))), ADVICE));
+    }
+
+    /** Rows share the mark of an erasure. One that exists has not been erased, or has been made anew. */
+    private boolean wouldMakeRow(IncomingUpdate update, Replica replica) {
+        if (update.body.delete()) return false;
+        ClusterState state = context.state();
+        try {
+            return replica.rows()
+                            .read(update.body.table(), update.body.key(), state.committed(), state.committedMillis())
+                    == null;
+        } catch (Rows.ColdException _) {
+            return false;
+        } catch (Rows.GoneException _) {
+            return true;
+        }
     }
 
     /** The date that the key's fingerprint must have if it is an early key, which would outlast its answer as a new key. Otherwise 0. */

@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.idempotency.RestoredKeys;
 import io.tidetable.core.member.Context;
@@ -37,7 +38,7 @@ final class Retries {
             return answerAsBefore(update, update.idLow, replica)
                     // Earlier releases logged callers' keys as they were sent, and a retry may cross the upgrade.
                     || answerAsBefore(update, request.requestLow(), replica)
-                    || refuse(update, Refusal.KEY_EXPIRED, keys.whyExpired(update, replica.idempotency()));
+                    || refuse(update, Refusal.KEY_EXPIRED, keys.whyExpired(update, replica));
         if (!isFirstTry(update, log) && answerAsBefore(update, update.idLow, replica)) return true;
         if (!lapsed(request.birth(), request.birth() + lifetime(request))) return false;
         String age = "is more than " + lifetime(request) + " epochs old";
@@ -66,8 +67,8 @@ final class Retries {
         if (!update.request.hasCallersKey()) return recent.load(update.request.birth(), update.idHash());
         IdempotencyTable idempotency = replica.idempotency();
         return pending.load(update.idHash())
-                + idempotency.load(update.idHigh(), update.idLow)
-                + idempotency.fingerprints().load(KnownKeys.fingerprint(update));
+                + idempotency.load(KnownKeys.fingerprint(update))
+                + idempotency.loadAnswer(Fingerprints.of(update.idHigh(), update.request.requestLow()));
     }
 
     /** True only if no node has logged the id. Each try of a restore's carrier has another birth, so those are always looked up. */

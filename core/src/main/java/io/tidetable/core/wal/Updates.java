@@ -221,7 +221,7 @@ public final class Updates {
     }
 
     private void append(IncomingUpdate update, OwnedLog log, Replica replica) {
-        if (!replicas.takesEarlyKeys()
+        if (!replicas.keyBudget().takesEarlyKeys()
                 && keys.refuseIfEarly(update, logs.pending().weight() == 0)) return;
         Rows rows = replica.rows();
         UpdateFrame request = update.request;
@@ -244,6 +244,11 @@ public final class Updates {
             update.refuse(
                     Refusal.BUSY,
                     "memory is at its limit, and the room for updates is used up, so only deletes are taken");
+        } else if (request.born() < 0 && !replicas.keyBudget().takesKeys()) {
+            update.refuse(
+                    Refusal.BUSY,
+                    "idempotency keys fill the memory that is left, so updates with a new key wait until older keys expire;"
+                            + " lower key-lifetime, raise memory-limit, or add nodes");
         } else if (backpressure.refuses(update.body.delete())) {
             update.refuse(Refusal.BUSY, "updates must wait, because " + backpressure.reason());
         } else if (!update.conditional && logs.sums().cannotCheck(update)) {

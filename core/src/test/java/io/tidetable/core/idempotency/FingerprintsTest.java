@@ -97,6 +97,39 @@ class FingerprintsTest {
     }
 
     @Test
+    void theMarkOfAnErasedRowOutlastsAllKeysAlsoAfterALoad() {
+        LongStream.range(0, 1000).forEach(key -> use(known, key));
+        known.forget(tag -> tag == tagOf(5), _ -> false);
+        var loaded = new Fingerprints(memory);
+        loaded.restore(known.page(0).bytes());
+
+        FingerprintBudget.enforce(List.of(known, loaded), memory.usedBytes(), 0, 0);
+
+        for (Fingerprints each : List.of(known, loaded)) {
+            assertThat(LongStream.range(0, 1000).filter(key -> has(each, key))).isEmpty();
+            assertThat(LongStream.range(0, 100).filter(row -> each.isMarked(tagOf(row))))
+                    .containsExactly(5L);
+        }
+    }
+
+    @Test
+    void aBaseHasEachKeyOrItsMarkThoughARowIsErasedBetweenItsPages() {
+        LongStream.range(0, KEYS).forEach(key -> use(known, key));
+        var cursor = new FingerprintCursor(known);
+        var loaded = new Fingerprints(memory);
+
+        loaded.restore(cursor.next());
+        known.forget(tag -> tag == tagOf(5), _ -> false);
+        while (!cursor.done()) loaded.restore(cursor.next());
+        loaded.forget(tag -> tag == tagOf(5), _ -> false);
+
+        assertThat(LongStream.range(0, KEYS)
+                        .filter(key ->
+                                !has(loaded, key) && !loaded.mayHaveErased(Fingerprints.of(7, key), tagOf(key % 100))))
+                .isEmpty();
+    }
+
+    @Test
     void theStoredFormOfAFingerprintDoesNotChange() {
         assertThat(Fingerprints.of(1, 2)).isEqualTo(0xef30b01c2974aeebL);
     }

@@ -25,7 +25,7 @@ class IdempotencyTableTest {
     private static final Duration BEAT = Duration.ofMillis(500);
 
     private static IdempotencyTable idempotency() {
-        return new IdempotencyTable(BEAT.toNanos(), new CheckedBlocks());
+        return new IdempotencyTable(BEAT.toNanos(), new CheckedBlocks(), new CheckedBlocks());
     }
 
     private static LogEntry madeUp(long position, long stamp, long high, long low, long expires, byte[] body) {
@@ -80,7 +80,7 @@ class IdempotencyTableTest {
     private static byte[] stored(byte[] body) {
         IdempotencyTable idempotency = idempotency();
         idempotency.add(applied(List.of(madeUp(0, 1, 7, 7, 100, body))));
-        return idempotency.slices().getFirst().encode(0);
+        return idempotency.slicesAfter(0).getFirst().encode(0);
     }
 
     @Test
@@ -133,7 +133,7 @@ class IdempotencyTableTest {
                         .isEqualTo(answerOf(entry));
         }
         expire(idempotency, 10_000);
-        assertThat(idempotency.slices()).isEmpty();
+        assertThat(idempotency.slicesAfter(0)).isEmpty();
     }
 
     @Test
@@ -154,8 +154,8 @@ class IdempotencyTableTest {
                         .isEqualTo(answerOf(entry));
         }
 
-        assertThat(idempotency.slices()).hasSizeLessThan(12);
-        assertThat(idempotency.slices().stream()
+        assertThat(idempotency.slicesAfter(0)).hasSizeLessThan(12);
+        assertThat(idempotency.slicesAfter(0).stream()
                         .mapToInt(slice -> slice.entries().length / IdEntries.WIDTH)
                         .sum())
                 .isBetween(alive.size(), alive.size() * 3 / 2);
@@ -166,7 +166,7 @@ class IdempotencyTableTest {
         IdempotencyTable idempotency = idempotency();
         idempotency.add(applied(List.of(entry(1, 5))));
         idempotency.add(applied(List.of(entry(2, 6))));
-        List<IdempotencyTable.Slice> slices = idempotency.slices();
+        List<IdSlice> slices = idempotency.slicesAfter(0);
         idempotency.add(applied(List.of(entry(3, 7))));
 
         IdempotencyTable restored = idempotency();
@@ -183,17 +183,13 @@ class IdempotencyTableTest {
         idempotency.add(applied(List.of(madeUp(0, 1, 7, 7, 100_000, body("k", 1)))));
         idempotency.add(
                 applied(LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
-        assertThat(idempotency.slices())
-                .extracting(IdempotencyTable.Slice::count)
-                .containsExactly(1, 10_000);
+        assertThat(idempotency.slicesAfter(0)).extracting(IdSlice::count).containsExactly(1, 10_000);
 
         expire(idempotency, 1000);
         assertThat(idempotency.find(7, 7, 0)).isNotNull();
-        assertThat(idempotency.slices())
-                .extracting(IdempotencyTable.Slice::count)
-                .containsExactly(1);
+        assertThat(idempotency.slicesAfter(0)).extracting(IdSlice::count).containsExactly(1);
         expire(idempotency, 100_001);
-        assertThat(idempotency.slices()).isEmpty();
+        assertThat(idempotency.slicesAfter(0)).isEmpty();
     }
 
     @Test
@@ -203,16 +199,14 @@ class IdempotencyTableTest {
         IdempotencyTable owner = idempotency();
         owner.add(IdempotencyTable.Applied.of(List.of(entry(1, 5)), began, catalog("viewers")));
         IdempotencyTable follower = idempotency();
-        owner.slices().forEach(slice -> follower.restore(slice.encode(0)));
+        owner.slicesAfter(0).forEach(slice -> follower.restore(slice.encode(0)));
 
         for (IdempotencyTable idempotency : List.of(owner, follower)) {
             idempotency.expire(10_000, began + lifeMillis, UncountedEpochs.NONE);
             assertThat(idempotency.find(1, 1, 0)).isEqualTo(answerOf(entry(1, 5)));
-            assertThat(idempotency.slices())
-                    .extracting(IdempotencyTable.Slice::count)
-                    .containsExactly(1);
+            assertThat(idempotency.slicesAfter(0)).extracting(IdSlice::count).containsExactly(1);
             idempotency.expire(10_001, began + 2 * lifeMillis, UncountedEpochs.NONE);
-            assertThat(idempotency.slices()).isEmpty();
+            assertThat(idempotency.slicesAfter(0)).isEmpty();
         }
     }
 
@@ -240,7 +234,7 @@ class IdempotencyTableTest {
         assertThat(erased.erasedUntilMillis()).isZero();
         erased.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
         IdempotencyTable loaded = idempotency();
-        erased.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+        erased.slicesAfter(0).forEach(slice -> loaded.restore(slice.encode(0)));
 
         for (IdempotencyTable idempotency : List.of(erased, loaded)) {
             assertThat(idempotency.find(7, 1, 0)).isEqualTo(answerOf(keyed(1, 5, LogEntry.IdKind.CALLERS_KEY)));
@@ -266,14 +260,14 @@ class IdempotencyTableTest {
                 .toList()));
         erased.add(applied(List.of(keyed(-1, 6, LogEntry.IdKind.ERASURE))));
         IdempotencyTable loaded = idempotency();
-        erased.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+        erased.slicesAfter(0).forEach(slice -> loaded.restore(slice.encode(0)));
 
         for (IdempotencyTable table : List.of(erased, loaded))
             assertThat(LongStream.rangeClosed(0, others)
                             .filter(id -> !table.fingerprints().contains(Fingerprints.of(7, id))))
                     .containsExactly(0L);
         long tag = RowTag.of("viewers", hash("alice"));
-        for (var slice : erased.slices())
+        for (var slice : erased.slicesAfter(0))
             assertThat(Arrays.stream(slice.entries()).anyMatch(word -> word == tag))
                     .isFalse();
     }
@@ -327,7 +321,7 @@ class IdempotencyTableTest {
             IdempotencyTable replayed = idempotency();
             replayed.add(applied(List.of(keyed(1, 5, kind))));
             IdempotencyTable loaded = idempotency();
-            replayed.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+            replayed.slicesAfter(0).forEach(slice -> loaded.restore(slice.encode(0)));
             List<LogEntry> erasure = List.of(keyed(3, 6, LogEntry.IdKind.ERASURE));
 
             loaded.add(IdempotencyTable.Applied.of(erasure, 0, catalog("videos")));
@@ -357,7 +351,7 @@ class IdempotencyTableTest {
         IdempotencyTable restored = restoredWith(RowTag.leaving(RowTag.UNKNOWN, 2, 3));
         restored.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
         IdempotencyTable loaded = idempotency();
-        restored.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+        restored.slicesAfter(0).forEach(slice -> loaded.restore(slice.encode(0)));
 
         for (IdempotencyTable table : List.of(restored, loaded)) {
             assertThat(table.fingerprints().contains(Fingerprints.of(7, 0))).isFalse();
@@ -384,7 +378,7 @@ class IdempotencyTableTest {
         released.add(applied(List.of(keyed(1, 5, LogEntry.IdKind.MADE_UP), entry(3, 5))));
         IdempotencyTable upgraded = idempotency();
 
-        released.slices().forEach(slice -> upgraded.restoreReleased(withoutTags(slice.encode(0)), nowMillis));
+        released.slicesAfter(0).forEach(slice -> upgraded.restoreReleased(withoutTags(slice.encode(0)), nowMillis));
         upgraded.add(applied(List.of(keyed(2, 6, LogEntry.IdKind.UNRECORDED))));
 
         assertThat(upgraded.find(7, 1, 0)).isEqualTo(answerOf(keyed(1, 5, LogEntry.IdKind.MADE_UP)));

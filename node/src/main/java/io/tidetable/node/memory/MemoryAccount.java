@@ -24,6 +24,9 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     /** The pressure from which a node is short of memory, and spills rows. Below it, unused memory harms nothing. */
     private static final double SHORT_FROM = 0.8;
 
+    /** From this pressure on, freed memory is given back to the system. Otherwise the room of expired keys would keep new ones waiting. */
+    private static final double TRIM_FROM = 0.7;
+
     private static final long HEAP_BYTES_PER_PARTITION = 512 << 10;
 
     private volatile MemoryLimits limits;
@@ -50,6 +53,11 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         gauge(meters, "limit.bytes", "The limit for the whole process", () -> this.limits.processBytes());
         gauge(meters, "counted.bytes", "What counts against that limit", () -> this.limits.countedBytes(use));
         gauge(meters, "keys.bytes", "The fingerprints of idempotency keys", () -> usedKeyBytes);
+        gauge(
+                meters,
+                "answers.bytes",
+                "The answers of idempotency keys",
+                () -> engine.map(current -> current.answerMemory().usedBytes()).orElse(0L));
         gauge(meters, "live.heap.bytes", "The heap that outlasts collections", () -> use.liveHeap());
     }
 
@@ -136,11 +144,12 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
      * emptied or that work buffers are no longer used. A node that takes no input might wait for either for good.
      */
     private void giveBack() {
-        if (pressure() < SHORT_FROM) return;
-        boolean shrunk = engine.map(OffHeapEngine::shrinkBuffers).orElse(false);
-        shrunk |= workersBuffers.shrink();
-        if (shrunk || pressure() >= 1) System.gc();
-        jvm.trimNativeHeap();
+        if (pressure() >= SHORT_FROM) {
+            boolean shrunk = engine.map(OffHeapEngine::shrinkBuffers).orElse(false);
+            shrunk |= workersBuffers.shrink();
+            if (shrunk || pressure() >= 1) System.gc();
+        }
+        if (pressure() >= TRIM_FROM) jvm.trimNativeHeap();
     }
 
     private void every(Duration period, Runnable task) {

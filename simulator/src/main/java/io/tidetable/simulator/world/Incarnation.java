@@ -99,6 +99,10 @@ public final class Incarnation {
         return engine.memoryBytes();
     }
 
+    public long answerBytes() {
+        return engine.answerMemory().usedBytes();
+    }
+
     public SpillArea spill() {
         return spill;
     }

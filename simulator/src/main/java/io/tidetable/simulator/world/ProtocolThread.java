@@ -140,7 +140,7 @@ final class ProtocolThread implements Host {
 
     private long heldBytes() {
         Incarnation running = server.incarnation();
-        return running == null ? 0 : running.rowBytes();
+        return running == null ? 0 : running.rowBytes() + running.answerBytes();
     }
 
     @Override

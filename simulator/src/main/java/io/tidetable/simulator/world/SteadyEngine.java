@@ -116,6 +116,11 @@ final class SteadyEngine implements Engine {
         return real.keyMemory();
     }
 
+    @Override
+    public OffHeap answerMemory() {
+        return real.answerMemory();
+    }
+
     /** Without the real times, which would keep a seed from repeating. */
     @Override
     public List<StageWork> takeStageWork() {

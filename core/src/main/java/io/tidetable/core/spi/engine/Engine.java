@@ -69,6 +69,9 @@ public interface Engine {
     /** For the fingerprints of idempotency keys, which {@link #memoryBytes} leaves out. Any thread. */
     OffHeap keyMemory();
 
+    /** For the answers of idempotency keys. {@link #memoryBytes} leaves them out too, but they add to the memory pressure. Any thread. */
+    OffHeap answerMemory();
+
     /** Where user code has been stuck on one record for a second or more (stage and key), or was seen not to be deterministic. */
     List<String> problems();
 
