@@ -38,6 +38,7 @@ Each page records one decision or check: the problem, the options with their num
 - [A sum past 64 bits](integer-overflow.md). A sum past 64 bits fails, and neither wraps nor stops.
 - [Retries: refuse where the cluster cannot know](retries.md). The cluster refuses a write where it cannot know whether it is a repeat.
 - [The life of an idempotency key](life-of-a-key.md). An idempotency key lasts for `key-lifetime`, and later retries are refused while there is room.
+- [A store for idempotency keys](a-store-for-keys.md). One index off the heap, counted against the memory limit, and marks of erased rows that stay.
 - [Idempotency keys whose row is unknown](keys-of-unknown-rows.md). An erasure reaches idempotency keys that a restore copied.
 - [Telling a resend from other events, with bounded state](resends-and-streams.md). Resends are told from other events, with bounded state.
 - [Overlaps that cannot be compared](uncompared-overlaps.md). What a sender is told when its resend cannot be compared.

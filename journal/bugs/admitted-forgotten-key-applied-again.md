@@ -13,3 +13,5 @@ Found by a model testing 0.9.0, whose code the line numbers name. [Its script](.
 **Cause (read):** `FingerprintBudget.enforce` drops the oldest fingerprints (core/idempotency/FingerprintBudget.java:34-46), and `KnownKeys.whyExpired` takes any unknown key without a time for new (core/wal/KnownKeys.java:61). journal/life-of-a-key.md shows that the only other choice is to refuse such keys.
 
 **Same mistake:** `TT.UPDATE` and `withKey` (read), and admitted-late-retry-revives-erased-row. The Python sample in redis.md makes keys of version 4.
+
+**Still open.** The new store of keys [does not end it](../a-store-for-keys.md#keys-without-a-time), and no store can while it takes such keys for ever. An erased row no longer comes back, a key whose time is out of range is refused, and the manual's examples now make keys with a time.

@@ -1,6 +1,6 @@
-# limits-keys-pass-memory-limit-no-restart (open)
+# limits-keys-pass-memory-limit-no-restart
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/limits-keys-pass-memory-limit-no-restart) shows it.
+Found by a model testing 0.9.0, whose code the line numbers name.
 
 Kind: stop after an ordinary restart. Nothing is lost, and a higher `memory-limit` ends it.
 
@@ -17,3 +17,11 @@ Cause (read): the live heap is measured after young collections (node/memory/Liv
 A load, unlike an update, stops at the limit itself (core/replica/LoadBudget.java:26, node/memory/MemoryLimits.java:59). So the nodes cannot load what they took. Keys expire only by committed epochs, so waiting frees nothing.
 
 Elsewhere: `RowBudget.partitionBytes` and `StandbyBudget` count only rows. So `UnloadedPartitions` hands whole groups of partitions from one full node to the next, which throws half-done loads away, and standbys are built and dropped by turns.
+
+**Fix:** the answers lie [off the heap](../a-store-for-keys.md#memory), where their bytes are counted. They add to the memory pressure, and to a partition's size for the balancer. `KeyBudget` refuses new keys from a pressure of 0.75, and asks for epochs meanwhile, so that keys expire in a cluster without other input. A load drops the answers that have expired since each checkpoint, and so does a standby that gets no lineage.
+
+**After the fix,** the same script on six cores: the nodes took 3.8 million keys, stood at a pressure of 0.75 to 0.83 and 706 MiB resident, and refused further keys. After the restart reads were fresh in 27 s, and all rows were right.
+
+**Cost:** keys used to lie in the heap's part of the limit, which counts as taken anyway. They now compete with rows. Five nodes of 1 GiB take 5,400 keyed updates a second for good, at the default `key-lifetime`.
+
+**Test:** `KeysAtTheLimitTest`, with the mutant `keys-without-a-budget`.

@@ -1,6 +1,6 @@
-# limits-viral-keyed-updates-stall-epochs (open)
+# limits-viral-keyed-updates-stall-epochs
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/limits-viral-keyed-updates-stall-epochs) shows it.
+Found by a model testing 0.9.0, whose code the line numbers name.
 
 Kind: collapse that feeds itself, with no fault. Nothing is lost.
 
@@ -17,3 +17,9 @@ Cause (read; the rate falls in proportion to the keys): `IdempotencyTable.findIn
 It feeds itself: keys expire by counted epochs, and epochs fall from two counted a second to under one, so the keys live over twice as long.
 
 Elsewhere: any partition with millions of live keys, so also a cluster with few partitions. `Verdicts.answer` (:96) searches the pages for each conditional update. 0.8.0 does the same: 75% stale and 13,300 a second at 9.6 million keys.
+
+**Fix:** [one hash index](../a-store-for-keys.md) leads to all of a partition's answers. A backup had the same mistake: it read all of a partition's keys for each page of 10,000, and now reads only the pages that it needs.
+
+**After the fix,** the same script on six cores: the row took 177,000 to 196,000 updates a second from the first key to the ten millionth, with no stale read. At 15,000 a second, other rows' updates then took 4 ms at p90.
+
+**Test:** `AnswersTest.aNewIdLeadsToHardlyAnyAddressHoweverManyThereAre`. `bench --load viral --keyed-updates` sends the load.

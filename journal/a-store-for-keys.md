@@ -1,0 +1,86 @@
+# A store for idempotency keys
+
+Every HTTP and Redis update has a key, and a node keeps each key's answer for `key-lifetime`. At 50,000 updates a second that is 35 million answers, and 10 million of them for a viral video. Four bugs came from how 0.9.0 kept them:
+
+- A new key was looked for in every page of its partition, twice. So [a viral row made all reads stale](bugs/limits-viral-keyed-updates-stall-epochs.md).
+- The answers lay on the heap, and nothing counted them. So nodes took [more than a restart could load](bugs/limits-keys-pass-memory-limit-no-restart.md).
+- An erasure's marks were dropped with the oldest fingerprints. So [an erased row came back](bugs/admitted-late-retry-revives-erased-row.md).
+- A key without a time is [applied again](bugs/admitted-forgotten-key-applied-again.md) once it has been forgotten. This one is still open.
+
+No stored form and no message changed, so the fixes hold from a node's first start on this release.
+
+## One index
+
+The answers lie in pages off the heap, in the order of their arrival. One hash index of the partition leads to them, with 8 bytes a slot. It is split into shards of 16,384 answers, by the code that splits the fingerprints.
+A page expires whole, and its slots are left behind until their shard is full and is rebuilt. So no step touches more than one page or one shard.
+
+| option | why not, or why |
+| --- | --- |
+| Larger pages, or a Bloom filter for each | A new key still visits every page. |
+| Put the answer's address in the fingerprint's slot | One probe and one insert fewer. But a fingerprint may go while its answer lives, by an erasure or for lack of memory, and some answers have no fingerprint. Each rule about fingerprints would have needed an exception. Not built. |
+| One log for answers and fingerprints, whose pages shrink as they age | The neatest. But checkpoints and backups store fingerprints in the order of their hashes, so a load would have to sort them by date, and a backup's position must mean the same on the next owner. Not built. |
+| One index for the whole node | Standbys are folded by several workers at once, and a partition that leaves would have to be picked out. Not built. |
+| **An index of its own for the answers** | The fingerprints and their rules stay as they were. |
+
+[KeyTiming.java](../experiments/key-timing/KeyTiming.java) times the classes alone, on one thread. These are nanoseconds of processor time for each new key, from one run each on a crowded host.
+
+| one partition, 15,000 keys a second | look-up before | look-up after | insert before | insert after |
+| --- | --- | --- | --- | --- |
+| up to 3 million keys | 4,800 to 15,000 | 630 | 810 | 950 |
+| 3 to 6 million | 24,800 to 36,700 | 780 | 900 | 1,040 |
+| 9 to 12 million | 85,000 to 90,000 | 1,020 | 1,180 | 1,250 |
+| 21 to 24 million, with 10.5 million alive | not run | 1,000 | not run | 1,030 |
+| *820 partitions, 10,000 keys a second, from 8 million on* | 2,400 to 2,600 | 1,130 to 1,330 | 1,060 to 1,170 | 1,250 to 1,470 |
+
+Dropping the oldest fingerprints adds 400 ns to both. An answer takes 72 to 86 bytes, with its slot.
+
+The second look-up stays, for keys that releases without accounts in their ids logged. The review proposed to delete it once those keys have expired. But a backup can bring them back at any time, and nothing stored tells them apart. It is now one probe, whose cache miss overlaps with the others.
+
+## Memory
+
+| option | why not, or why |
+| --- | --- |
+| Count the answers, and leave them on the heap | The heap has 3 GiB under any `memory-limit`, so a larger machine could not take more keys. Five nodes at twice Tidewater's load need 2 GB each. |
+| A fixed share of the limit | One viral partition takes 760 MB. A share that holds it on a node of 8 GiB is taken from the rows of every node. |
+| Treat keys as input: drop standbys at 0.9, and refuse at 1 | Keys would stop events. And a full node without standbys cannot load a dead node's keys, which expire only while epochs commit. |
+| **Count them as rows, and refuse new keys from 0.75** | Standbys are built below 0.8, so keys displace nothing. A load may go on to a pressure of 1.12 on the largest nodes, which leaves room for the fingerprints that it makes. |
+
+A node whose rows alone pass 0.75 still takes keys until its own partitions' answers fill a twentieth of the limit. Otherwise nobody could ban a viewer over HTTP.
+
+The first draft would have refused keys for ever, since an idle cluster runs no epochs, and keys age by epochs. Reading for that case also showed that a standby expired answers only when it got lineage.
+
+A checkpoint or a backup reads pages on a worker while the owner may expire them. Each holds a count on its pages, and the last holder frees a page.
+
+## Erased rows
+
+The marks of single keys cannot carry the promise, since a key may have been forgotten before the erasure. So the rule goes by the row.
+
+| option | why not, or why |
+| --- | --- |
+| Keep each key's mark for good | It misses the keys that were forgotten first. |
+| Refuse every key without a time for a marked row, for good | A mark has 16 bits, so that it confirms no guess. After a million erasures on 4,096 partitions, one row in 270 could never again be updated under a UUID of version 4. |
+| A longer mark | It is a list of the erased keys. |
+| **Refuse such a key only if the marked row is missing, and only once the partition has forgotten keys** | Rows that exist are never affected. The same one in 270 of *new* rows cannot be made by such an update, and the refusal names the key that works. |
+
+## Keys whose time is out of range
+
+0.9.0 took a key that was dated before 2010, or a ULID dated after 2100, for a key without a time. Refusing all of those at once would bring back [an earlier bug](bugs/clients-random-key-taken-for-future.md), since random text can read as such a ULID, and programs that follow the manual of 0.9.0 would stop.
+So they follow the rule for old keys: they are taken while the partition has forgotten nothing, and are refused afterwards. None is applied twice. The price is that such a program fails late, when its cluster first drops a fingerprint.
+
+## Keys without a time
+
+[The proof](life-of-a-key.md#memory) still holds: a store that takes such keys for ever must some day take a retry for a new key. So each option below only moves that day. None was built.
+
+| option | what it gains | why not |
+| --- | --- | --- |
+| Let fingerprints use idle memory, say four times their share | Four times the time | They must give it back as fast as a failover loads rows, a gigabyte a second, and dropping frees 70 MB for each second of the protocol thread. A restart could again fail to load what was accepted. Each base would also be that much larger. |
+| Drop the keys of the busiest rows first | It passes the bug's script, whose one retry is for a quiet row. | Each update is as likely to be retried late as any other, so no fewer are applied twice. |
+| Drop keys with a time first | Nothing, where most keys have none | It also needs a new stored form. |
+| Shorter fingerprints for old keys | Up to seven times | The row's tag is half of what is left, and an erasure needs it. A shorter hash refuses new keys of a viral row. |
+| Sorted runs on disk, with a filter in memory | About twenty times, for 86 GB a day at 50,000 updates a second | It is a second storage engine, with its own repair, erasure and backup. It is the option to build if hours are not enough. |
+
+## What is left
+
+- An erasure reads all keys of its row's partition in one task of the protocol thread, as it did before.
+- A backup that reads a large partition's fingerprints during an erasure can miss a key's mark, as a base could. The backup still has that row.
+- A restore's keys are not held back by the budget, since a restore that fails is worse.
