@@ -25,7 +25,7 @@ Four checks of 15 to 25 minutes found eleven bugs. Seven were new, and four show
 | added sources | [A running join does the same](bugs/time-added-join-folded-out-of-order.md). | Open. |
 | reads of a window | Finalizing failed each record of a running stage. | Fixed. |
 | votes at SIGTERM | Three voters exited with 0 and ended the quorum. | They now exit with 1. Free nodes still do not take their votes. |
-| pipelined posts | [Two streams make all reads stale](bugs/http-two-stream-pipeline-makes-all-stale.md). | Open. |
+| pipelined posts | [Two streams make all reads stale](bugs/http-two-stream-pipeline-makes-all-stale.md). | Fixed. |
 | replaced and reordered files | Two refusals gave advice that counted events twice. | Fixed. |
 | `erase --resume` | [One wrong key among several passes](bugs/erase-resume-takes-one-wrong-key.md). | Open. |
 
@@ -47,3 +47,21 @@ The first run of all tests then failed in eight jobs. One showed a fault of the 
 - `ClocksTest` expected a stop of three minutes to wait for `accept-clock`. It now demands that batch time skips it.
 - The tests of released data export tables as they stand, since an old archive's tables on batch time are stale until `accept-clock`.
 - `DeployDuringBackupTest` and `RestartLifetimesTest` need expiries that are not yet reported. A table's `changes()` now hears of them at once, so they use an index for that.
+
+### The verdicts
+
+Another model, which had written none of these changes, then compared each test with 0.9.0's.
+
+| test | verdict | now |
+| --- | --- | --- |
+| `PipelinedPostsTest` | Weaker, and it hid [a slowdown](bugs/http-two-stream-pipeline-makes-all-stale.md). | Posts to 1, 2 and 20 streams must all be sent before any commits. |
+| `KafkaSourceTest` | Weaker. The old form cannot return, since it demanded that `missing=` lets a respelt field count as 0. | Two new cases send `watchMs`: the deploy is refused, and a running job makes a letter, both even with `missing=`. |
+| `DrainedVoterTest` | Weaker. The old check, which was expected to fail, still fails: the copies move before the vote does. That is intended, because a stopping node now waits for both. | It polls `NodeNeeds.holdsUpStop`, by which a real node ends. At that moment the copies and the vote must have moved. |
+| `CutOffContactTest` | It lost the only `retire` over sockets. Neither test is in 0.9.0. | `CutOffOperatorTest` is back beside it. It passed without the fix too, so no test would notice if `retire` alone stopped asking for the cut-off node. |
+| `HistoryAndIndexJobsTest` | Weaker: a lookup could miss any row but one. Its first form, which is not in 0.9.0, demanded 10 or 11 rows. Updates of different rows need not be stamped in order, so that was too much. | The rows must be exactly those that the updates' stamps give for the answer's epoch. |
+| `ClocksTest` | It shows the documented behaviour, but had no upper bound, and nothing tested the limit of ten minutes. | The skip must be about the stop's length, and a stop of eleven minutes must wait for `accept-clock`. |
+| `Fixtures.export` | Weaker: every table of every caller could be stale, also in tests without an archive. | It passes `--as-it-stands` only while `status` asks for `accept-clock`. |
+| `RestartLifetimesTest` | The table with an index keeps the old checks. But all its scans had become `asItStands`. | Only the scans of tables that paused timers write are. Without that, they are rightly refused. |
+| `DeployDuringBackupTest` | As strict, by reading. It still demands unreported expiries before the deploy, and as many after it. | Unchanged. |
+| `RespReadsTest` | As strict, by reading. It demands a refusal wherever `READONLY` gave a stale row, as the manual now says. The added read only ends a race. A client of 0.9.0 that relies on `READONLY` must change, as the changelog says. | Unchanged. |
+| `ControlPortTest` | As strict, by reading. The old frame's oldest protocol is now this release's, so both of its numbers rose by one release. | Unchanged. |

@@ -22,12 +22,12 @@ We first guessed that the engine sorts by the streams' names, and that the last 
 - `Turns` puts each range of the manifest behind its predecessors, and leaves it out if one is neither committed nor in this epoch. The posts may go through different nodes.
 - A predecessor may be refused, and two connections may name each other's offsets. So a node turns a batch back at the third tick that finds its predecessors uncommitted. Each try names only the posts that are still unanswered. The second tick would be too early, because a predecessor often just misses the first.
 
-The same 60 posts now take 0.2 s, and none of 36 reads is stale. None of 20 pairs takes effect in the wrong order.
+The same 60 posts now take 0.2 s, and none of 36 reads is stale. None of 20 pairs takes effect in the wrong order. On five processes, 640 posts went to seven streams at random, in six pipelines, and each of 198 rows had its last post's value.
 
 **Cost:**
 
 - Batches and reports have a new field, which ports use only once the upgrade is finalized. Until then, and between jobs, each change of stream still takes an epoch.
 - Each change of stream is a read task of its own.
-- A post behind one that the cluster refuses, as for a gap, waits for up to four ticks. That can make reads stale for about a second. This is reasoned, and not measured.
+- A post behind one that the cluster refuses, as for a gap, waits until it is turned back. Later posts of its stream may then meet a gap, and take an epoch each. Twenty posts with one such gap took 5.5 s, and 0.9 s without it, on an overloaded machine. Such a wait makes reads stale.
 
-**Tests:** `PipelinedPostsTest`, `ManifestTest`, and `PredecessorsTest` with the mutants `fold-before-predecessors` and `wait-for-predecessors-for-good`. The simulator's seeds send no batch with predecessors.
+**Tests:** `PipelinedPostsTest`, `ManifestTest`, and `PredecessorsTest` with the mutants `fold-before-predecessors` and `wait-for-predecessors-for-good`. The first mutant survived the test's first form, which compared a field that scripted events never write. The simulator's seeds send no batch with predecessors.

@@ -10,4 +10,4 @@ Found by a model testing changes of membership.
 
 **Cost.** For up to 2 s after such a map, a status is that node's own view, even if another node reaches a controller.
 
-**Test.** `CutOffContactTest`. A first test with silent nodes on sockets also passed without the fix, because its later tries came back to the named node in time.
+**Test.** `CutOffContactTest`. `CutOffOperatorTest` has silent nodes on sockets. It also passed without the fix, because its later tries came back to the named node in time.

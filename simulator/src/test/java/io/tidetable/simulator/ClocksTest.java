@@ -59,13 +59,24 @@ class ClocksTest extends Script {
     }
 
     @Test
+    void aStopOfJustOverTenMinutesIsNotSkipped() {
+        long before = batchTimeMillis();
+        stepClocks(Duration.ofMinutes(11).toMillis());
+        restartAll();
+        world.timeline.runFor(2 * SECOND);
+
+        assertThat(batchTimeMillis() - before).isBetween(1000L, 20_000L);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("accept-clock"));
+    }
+
+    @Test
     void aStopOfMinutesLeavesTheClusterHealthyAndOneOfDaysDoesNot() {
         long before = batchTimeMillis();
         stepClocks(180_000);
         restartAll();
         within(20, () -> status().healthy());
         world.timeline.runFor(2 * SECOND);
-        assertThat(batchTimeMillis() - before).isGreaterThan(180_000);
+        assertThat(batchTimeMillis() - before).isBetween(180_000L, 205_000L);
         assertThat(status().problems()).noneMatch(problem -> problem.contains("accept-clock"));
 
         stepClocks(AHEAD_MILLIS);

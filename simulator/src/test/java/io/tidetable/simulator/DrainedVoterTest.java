@@ -1,8 +1,10 @@
 package io.tidetable.simulator;
 
+import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.client.internal.jobs.NodeNeeds;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
@@ -70,12 +72,17 @@ class DrainedVoterTest extends Script {
         assertThat(world.control.voters()).contains(voter).doesNotContain(spare);
     }
 
+    /** A node that got SIGTERM ends as soon as nothing holds up its stop. */
     @Test
     void aVoterThatHandsOverGivesItsVoteToTheSpareNode() {
         answer(voter, new AdminRequest.HandOver(0, voter.name));
-        within(60, () -> !world.control.voters().contains(voter));
+        for (int poll = 0; poll < 600 && NodeNeeds.holdsUpStop(status(), voter.name, false); poll++)
+            world.timeline.runFor(100 * MILLI);
+        Status.NodeStatus leaver = shown();
 
-        assertThat(world.control.voters()).contains(spare);
+        assertThat(leaver.holdsCopies()).isFalse();
+        assertThat(leaver.voter()).isFalse();
+        assertThat(world.control.voters()).contains(spare).doesNotContain(voter);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.job.Tokens;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -42,49 +43,54 @@ class PredecessorsTest extends Script {
         for (int n = 0; n < POSTS; n++)
             assertThat(answer(leader(), inTurn(n, "apart", POSTS / STREAMS.size())))
                     .isInstanceOf(Reply.Committed.class);
-        assertThat(trail("together")).isEqualTo(trail("apart"));
+        assertThat(trail("together")).isNotZero().isEqualTo(trail("apart"));
     }
 
     @Test
     void aPostWhosePredecessorDoesNotComeIsTurnedBackAndNotApplied() {
-        var refused = (Reply.Refused) answer(leader(), post("app", 0, "t", 2, after("web", 1)));
+        var refused = (Reply.Refused) answer(leader(), post("app", 0, "a", 2, after("web", 1)));
         assertThat(refused.reason()).isEqualTo(Refusal.BUSY);
-        assertThat(answer(leader(), post("web", 0, "t", 2))).isInstanceOf(Reply.Committed.class);
+        assertThat(answer(leader(), post("web", 0, "a", 2))).isInstanceOf(Reply.Committed.class);
         world.timeline.runFor(2 * SECOND);
         assertThat(state.stream(new StreamId(move(0).source(), "app")).next()).isZero();
 
-        assertThat(answer(leader(), post("app", 0, "t", 2, after("web", 1)))).isInstanceOf(Reply.Committed.class);
+        assertThat(answer(leader(), post("app", 0, "a", 2, after("web", 1)))).isInstanceOf(Reply.Committed.class);
     }
 
     @Test
     void postsThatNameEachOtherDoNotWaitForGood() {
-        List<Reply> first = ask(leader(), post("app", 0, "t", 2, after("web", 1)));
-        List<Reply> second = ask(follower(), post("web", 0, "t", 2, after("app", 1)));
+        List<Reply> first = ask(leader(), post("app", 0, "a", 2, after("web", 1)));
+        List<Reply> second = ask(follower(), post("web", 0, "a", 2, after("app", 1)));
         within(5, () -> !first.isEmpty() && !second.isEmpty());
 
         assertThat(List.of(first.getFirst(), second.getFirst())).hasOnlyElementsOfType(Reply.Refused.class);
     }
 
     /** The nth of the posts that go to the streams by turns, from that offset on. */
-    private Request.Produce inTurn(int n, String target, long start) {
+    private Request.Produce inTurn(int n, String account, long start) {
         Predecessor[] before = IntStream.range(Math.max(0, n - STREAMS.size() + 1), n)
                 .mapToObj(m -> after(STREAMS.get(m % STREAMS.size()), start + m / STREAMS.size() + 1))
                 .toArray(Predecessor[]::new);
-        return post(STREAMS.get(n % STREAMS.size()), start + n / STREAMS.size(), target, 2 + n, before);
+        return post(STREAMS.get(n % STREAMS.size()), start + n / STREAMS.size(), account, 2 + n, before);
     }
 
     private Predecessor after(String stream, long to) {
         return new Predecessor(move(0).source(), stream, to);
     }
 
-    private Request.Produce post(String stream, long offset, String target, long amount, Predecessor... after) {
-        byte[] event = Ledger.event("e" + amount, ACCOUNT, new Ledger.Key(Ledger.TARGETS, target), amount);
+    private Request.Produce post(String stream, long offset, String account, long amount, Predecessor... after) {
+        byte[] event = Ledger.event(
+                Tokens.text((int) amount),
+                new Ledger.Key(Ledger.ACCOUNTS, account),
+                new Ledger.Key(Ledger.TARGETS, account),
+                amount);
         var batch = new Request.Produce(0, 0, move(0).source(), stream, offset, offset + 1, 1, event).asStandalone();
         return batch.with(batch.options().following(List.of(after)));
     }
 
-    private long trail(String target) {
-        var row = (Reply.Row) read(new Ledger.Key(Ledger.TARGETS, target), state.committed());
+    /** It depends on the order of the account's events in both stages. */
+    private long trail(String account) {
+        var row = (Reply.Row) read(new Ledger.Key(Ledger.TARGETS, account), state.committed());
         return Ledger.row(row.row(), 0, row.row().length)[Ledger.TRAIL];
     }
 }

@@ -38,11 +38,17 @@ public final class Fixtures {
 
     public static Set<JsonNode> export(LocalCluster cluster, Path scratch, String table) throws IOException {
         Path file = scratch.resolve("export.jsonl");
-        // An archive is from another boot and long ago, so its tables on batch time are stale until an accept-clock.
-        Run.on(cluster, "export", table, "-o", file, "--as-it-stands").json();
+        if (waitsForAcceptClock(cluster))
+            Run.on(cluster, "export", table, "-o", file, "--as-it-stands").json();
+        else Run.on(cluster, "export", table, "-o", file).json();
         return lines(Files.newInputStream(file)).stream()
                 .map(line -> PackedRecords.areIn(table) ? withoutFields(line) : line)
                 .collect(Collectors.toSet());
+    }
+
+    /** An archive is from another boot and long ago, so its tables on batch time are stale until then. Nothing else excuses a stale table. */
+    private static boolean waitsForAcceptClock(LocalCluster cluster) {
+        return Run.on(cluster, "status").out().contains("accept-clock");
     }
 
     /** Releases before 0.6.0 did not say by which fields a record is packed. Today each that has a source must. */

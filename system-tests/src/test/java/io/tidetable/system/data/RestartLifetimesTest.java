@@ -6,6 +6,7 @@ import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
+import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.Backups;
 import io.tidetable.system.support.LedgerJob;
@@ -65,7 +66,7 @@ class RestartLifetimesTest {
                 Tidetable client = connect(first)) {
             Run.on(first, "job", "deploy", jar, "--param", "timers.paused=true").json();
             mute(client, 0, 1 + EXPIRED);
-            while (rows(client, "mutes") > 1 || rows(client, "names") > 0) Thread.sleep(200);
+            while (pausedRows(client, "mutes") > 1 || rows(client, "names") > 0) Thread.sleep(200);
             Run.on(first, "job", "deploy", jar, "--param", "seconds=3600").json();
             mute(client, 1 + EXPIRED, 1);
             Run.on(first, "backup", backup).json();
@@ -73,9 +74,9 @@ class RestartLifetimesTest {
         try (var second = LocalCluster.start(folder.resolve("second"), options.with("interval", "100ms"))) {
             Run.on(second, "restore", backup, "--restart-lifetimes").json();
             try (Tidetable client = connect(second)) {
-                assertThat(rows(client, "mutes")).isEqualTo(2);
+                assertThat(pausedRows(client, "mutes")).isEqualTo(2);
                 assertThat(rows(client, "names")).isEqualTo(1);
-                while (rows(client, "lifted") < EXPIRED) Thread.sleep(200);
+                while (pausedRows(client, "lifted") < EXPIRED) Thread.sleep(200);
                 Run.on(second, "job", "deploy", jar, "--drop-param", "timers.paused")
                         .json();
                 mute(client, 2 + EXPIRED, 1);
@@ -106,10 +107,17 @@ class RestartLifetimesTest {
     }
 
     private static long rows(Tidetable client, String table) {
-        return client.withSnapshot(snapshot -> {
-            LongAdder rows = new LongAdder();
-            snapshot.asItStands().scan(table, 2, page -> page.forEach((_, _) -> rows.increment()));
-            return rows.sum();
-        });
+        return client.withSnapshot(snapshot -> rows(snapshot, table));
+    }
+
+    /** While timers are paused, the tables that they write are not whole. */
+    private static long pausedRows(Tidetable client, String table) {
+        return client.withSnapshot(snapshot -> rows(snapshot.asItStands(), table));
+    }
+
+    private static long rows(Snapshot snapshot, String table) {
+        LongAdder rows = new LongAdder();
+        snapshot.scan(table, 2, page -> page.forEach((_, _) -> rows.increment()));
+        return rows.sum();
     }
 }

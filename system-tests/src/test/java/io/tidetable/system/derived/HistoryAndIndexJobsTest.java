@@ -8,6 +8,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.History;
+import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
@@ -27,10 +28,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -263,26 +268,46 @@ class HistoryAndIndexJobsTest {
     @Test
     void aLookupEndsWhileItsSessionUpdatesTheRowsThatItFinds() {
         Session session = members.client().session();
+        record Change(String key, String email, long stamp) {}
+        List<Change> changes = new ArrayList<>();
+        BiConsumer<String, String> set = (key, email) -> changes.add(new Change(
+                key,
+                email,
+                session.update(Update.of("members", key).set("email", email)).stamp()));
         IntConsumer join = number -> {
-            session.update(Update.of("members", "q" + number % 500).set("email", "queue@example.com"));
-            session.update(Update.of("members", "q" + (number + 490) % 500).set("email", ""));
+            set.accept("q" + number % 500, "queue@example.com");
+            set.accept("q" + (number + 490) % 500, "");
         };
-        session.update(Update.of("members", "stays").set("email", "queue@example.com"));
+        set.accept("stays", "queue@example.com");
         IntStream.range(0, 10).forEach(join);
         var ended = new AtomicBoolean();
         var updating = CompletableFuture.runAsync(
                 () -> IntStream.iterate(10, _ -> !ended.get(), number -> number + 1)
                         .forEach(join),
                 Thread::startVirtualThread);
+        var pages = Stream.generate(() -> session.query(Query.of("members").by("email:queue@example.com")))
+                .limit(5);
+        List<Listing> found;
         try {
-            for (int i = 0; i < 5; i++)
-                assertThat(session.query(Query.of("members").by("email:queue@example.com"))
-                                .rows())
-                        .allMatch(entry -> entry.row().getString("email").equals("queue@example.com"))
-                        .anyMatch(entry -> new String(entry.key(), StandardCharsets.UTF_8).equals("stays"));
+            found = pages.toList();
         } finally {
             ended.set(true);
             updating.join();
+        }
+
+        // Updates of different rows may get their stamps out of order, so the stamps say which rows an epoch has.
+        for (var page : found) {
+            Set<String> queued = new HashSet<>();
+            for (Change change : changes) {
+                if (change.stamp > page.epoch()) continue;
+                if (change.email.isEmpty()) queued.remove(change.key);
+                else queued.add(change.key);
+            }
+            assertThat(page.rows())
+                    .allMatch(entry -> entry.row().getString("email").equals("queue@example.com"))
+                    .map(entry -> new String(entry.key(), StandardCharsets.UTF_8))
+                    .contains("stays")
+                    .containsExactlyInAnyOrderElementsOf(queued);
         }
     }
 

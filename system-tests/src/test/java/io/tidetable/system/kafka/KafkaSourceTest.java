@@ -335,6 +335,39 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
+    void aDeployIsRefusedForAFieldThatIsSpeltAnewEvenIfThatMayBeMissing() throws Exception {
+        broker.createTopic(topic, 2);
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
+                .get();
+
+        assertThatThrownBy(this::deploy)
+                .hasMessageContaining("[extra, watchMs]")
+                .hasMessageNotContaining("missing=watch_ms");
+        assertThatThrownBy(() -> deploy("missing", "watch_ms")).hasMessageContaining("watchMs");
+        assertThat(client.session().get("viewers", topic + "-0").row()).isNull();
+    }
+
+    @Test
+    void aFieldThatIsSpeltAnewIsNotAppliedAsItsDefaultEvenIfThatMayBeMissing() throws Exception {
+        broker.createTopic(topic, 1);
+        deploy("missing", "watch_ms");
+        send(0, 1, 2);
+        producer.send(new ProducerRecord<>(topic, event(0, 9).value().replace("watch_ms", "watchMs")))
+                .get();
+        send(0, 3, 3);
+
+        awaitProblem("offset 2: the record seems misnamed");
+        assertThat(client.status().join().healthy()).isFalse();
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+        assertThat(deadLetters())
+                .singleElement()
+                .matches(letter -> letter.getString("cause").contains("watchMs"));
+        soon().untilAsserted(() -> assertThat(metrics())
+                .contains("tidetable_kafka_unread_field{field=\"watchMs\",source=\"events\",topic=\"" + topic
+                        + "\"} 1.0"));
+    }
+
+    @Test
     void aFieldThatIsRenamedIsNotAppliedAsItsDefaultAndIsNamedInStatusAndMetrics() throws Exception {
         broker.createTopic(topic, 1);
         deploy();
