@@ -2,6 +2,7 @@ package io.tidetable.node.link;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.ArrayList;
@@ -13,6 +14,23 @@ import org.jspecify.annotations.Nullable;
 final class Frames {
     static final int MAX_BYTES = 512 << 20;
     private static final int BATCH_BYTES = 128 << 10;
+
+    /**
+     * An epoch's blocks and lineage come in a burst, for which the usual pool would map, zero and unmap chunks in each epoch. This
+     * pool keeps its first chunk. A node that never sends a full batch does not load this class, and so has no such chunk.
+     */
+    private static final class LargeBuffers {
+        private static final int PAGE_BYTES = 8 << 10;
+        /** A chunk has 2^11 pages, which is 16 MiB. */
+        private static final int CHUNK_ORDER = 11;
+
+        static final ByteBufAllocator POOL =
+                new PooledByteBufAllocator(true, 0, 1, PAGE_BYTES, CHUNK_ORDER, 0, 0, false);
+
+        /** Netty frees a chunk that is empty, so this is never released. */
+        @SuppressWarnings("UnusedVariable")
+        private static final ByteBuf ANCHOR = POOL.directBuffer(1);
+    }
 
     private Frames() {}
 
@@ -27,7 +45,7 @@ final class Frames {
             batch.add(message);
         }
         if (batch.isEmpty()) return null;
-        ByteBuf out = ByteBufAllocator.DEFAULT
+        ByteBuf out = (bytes < BATCH_BYTES ? ByteBufAllocator.DEFAULT : LargeBuffers.POOL)
                 .directBuffer(Segments.HEADER_BYTES + bytes)
                 .writerIndex(Segments.HEADER_BYTES);
         for (Envelope message : batch) {
