@@ -143,7 +143,7 @@ public final class Replicas {
                 if (replica == null || replica.serving || replica.spoiled) continue;
                 var part = Arrivals.Part.of(batch, chunk);
                 standbyApplier.arrived(replica, part);
-                if (part.id().last()) lifecycle.step(replica);
+                if (part.isLast()) lifecycle.step(replica);
             }
         }
         standbyApplier.start();

@@ -131,8 +131,8 @@ final class StandbyApplier {
 
     /** All partitions run an epoch with the same job, so only one chunk of each epoch is read. */
     private int jobVersion(Arrivals.Part last) {
-        if (jobEpoch != last.id().to()) jobVersion = Lineage.jobVersion(last.chunk());
-        jobEpoch = last.id().to();
+        if (jobEpoch != last.epoch()) jobVersion = Lineage.jobVersion(last.chunk());
+        jobEpoch = last.epoch();
         return jobVersion;
     }
 
@@ -158,10 +158,10 @@ final class StandbyApplier {
     }
 
     private void fold(Replica replica, List<Arrivals.Part> lineage, boolean owned) {
-        long epoch = lineage.getFirst().id().to();
+        long epoch = lineage.getFirst().epoch();
         // A large fold starts at once. It is a hot key's, which has few versions, or it may have to give up for lack of
         // memory.
-        boolean saves = lineage.stream().mapToLong(Arrivals.Part::bytes).sum() <= taskBytes() && savesTime(replica);
+        boolean saves = bytesOf(lineage) <= taskBytes() && savesTime(replica);
         if (saves && fate(epoch) == Fate.OPEN) return;
         // Readers of the last whole epoch must not see a partial one.
         boolean inPlace = saves && epoch <= state.wholeEpoch();
@@ -170,6 +170,12 @@ final class StandbyApplier {
         heldBytes -= bytes;
         replica.unsettledEpoch = epoch;
         plan(new Step(replica, lineage, bytes, inPlace ? Replay.OldVersions.GIVEN_UP : Replay.OldVersions.KEPT), owned);
+    }
+
+    private static long bytesOf(List<Arrivals.Part> lineage) {
+        long bytes = 0;
+        for (Arrivals.Part part : lineage) bytes += part.bytes();
+        return bytes;
     }
 
     /** Whether the replica does without old versions. Whoever has asked for more readable epochs wants them after a failover too. */
@@ -240,7 +246,7 @@ final class StandbyApplier {
         for (Step step : batch) {
             Replay.Folded ahead = step.replica.ahead;
             if (ahead != null) step.replica.rows.abort(ahead.epoch());
-            boolean aborted = ahead != null || step.lineage.getFirst().id().to() == abortedEpoch;
+            boolean aborted = ahead != null || step.lineage.getFirst().epoch() == abortedEpoch;
             results.add(aborted ? new Taken(null, false) : fold(step, replay, guard));
         }
         return results;
