@@ -75,7 +75,7 @@ final class Phases implements Watcher {
             byTick.put(tick.tick(), ticked);
         }
         if (message instanceof Mail.ToRow && ticked != null) ticked.deputies.add(to);
-        if (message instanceof ToExecutor.Opening) open = ticked;
+        if (message instanceof ToExecutor.Opening opening) open = byTick.get(opening.tick());
         if (message instanceof ToExecutor.Shuffles) note(open, Phase.FIRST_ROUND, from);
     }
 

@@ -13,6 +13,7 @@ import io.tidetable.simulator.weather.HostCosts;
 import io.tidetable.simulator.weather.Kind;
 import io.tidetable.simulator.weather.Probes;
 import io.tidetable.simulator.weather.Reactions;
+import io.tidetable.simulator.weather.ReadAges;
 import io.tidetable.simulator.weather.Report;
 import io.tidetable.simulator.weather.Strikes;
 import io.tidetable.simulator.world.Server;
@@ -42,7 +43,7 @@ final class Weather {
     }
 
     static Report measure(int nodes, int seconds, Kind kind, Climate climate) {
-        var delays = new Setup.Delays(500 * MICRO, 2 * MILLI, climate.workMillis() * MILLI, 6 * MILLI);
+        var delays = new Setup.Delays(climate.hopMicros() * MICRO, 2 * MILLI, climate.workMillis() * MILLI, 6 * MILLI);
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
         int partitions = nodes * climate.partitionsPerNode();
         var setup = new Setup(nodes, nodes, partitions, 500, Tuning.DEFAULTS, sizes, 64, delays, false);
@@ -58,11 +59,14 @@ final class Weather {
 
         var reactions = new Reactions(world, state);
         world.watch(reactions);
+        var ages = new ReadAges(world, state);
+        world.watch(ages);
         var strikes = new Strikes(world, state, kind, climate.seed());
         long end = world.now() + seconds * SECOND;
         strikes.strikeUntil(end);
         probes.runUntil(end, strikes.sick());
         Reactions.Summary cluster = reactions.summary();
+        ReadAges.Summary age = ages.summary();
         List<String> sick = strikes.sick().stream().map(server -> server.name).toList();
         boolean named = sick.stream().anyMatch(this::statusNames);
 
@@ -71,7 +75,7 @@ final class Weather {
         trial.await(() ->
                 trial.clients.unfinished() + probes.unansweredUpdates() == 0 ? trial.scan() : "writes have no answer");
         trial.judge();
-        return new Report(kind, probes.service(strikes.times(), end), cluster, sick, named);
+        return new Report(kind, probes.service(strikes.times(), end), age, cluster, sick, named);
     }
 
     private void warmUp() {

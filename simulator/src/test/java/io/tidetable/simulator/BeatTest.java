@@ -85,12 +85,15 @@ class BeatTest {
         }
 
         @Test
-        void anEpochOfOverHalfAnIntervalIsFollowedByATickAtOnce() {
+        void anEpochOfOverHalfAnIntervalIsFollowedAtOnceAndTheBeatIsKept() {
             untilSent(ToExecutor.Tick.class, () -> world.control.stall(350 * MILLI));
+            long tickNanos = world.now();
             long committed = state.committed();
             while (state.committed() == committed) world.timeline.runFor(MILLI);
-            world.timeline.runFor(100 * MILLI);
-            assertThat(state.committed()).isEqualTo(committed + 2);
+            assertThat(world.timeline.runUntil(() -> state.committed() == committed + 2, 100 * MILLI))
+                    .isTrue();
+            world.timeline.runFor(tickNanos + 990 * MILLI - world.now());
+            assertThat(state.committed()).isEqualTo(committed + 4);
         }
     }
 

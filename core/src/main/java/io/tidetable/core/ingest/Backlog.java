@@ -150,11 +150,12 @@ final class Backlog {
 
     /** What it has in the report that has just been made. */
     Optional<ToController.Demand> demand() {
-        if (attempts.isEmpty() || nextIsLarge()) return Optional.empty();
+        if (attempts.isEmpty() || attempts.getLast().inOpenEpoch || nextIsLarge()) return Optional.empty();
         long all = 0;
         long offered = 0;
         boolean capped = false;
         for (Attempt attempt : attempts) {
+            if (attempt.inOpenEpoch) continue;
             all += attempt.bytes;
             if (attempt.offered) offered += attempt.bytes;
             else capped |= attempt.sent != null;

@@ -158,6 +158,10 @@ public sealed interface ToController extends Message {
         public static final Outside NONE = new Outside(NO_DEAL, Sources.Lag.NONE);
     }
 
+    sealed interface TickAnswer extends ToController {
+        long tick();
+    }
+
     /**
      * The answer to a tick.
      *
@@ -165,7 +169,7 @@ public sealed interface ToController extends Message {
      */
     @Tag(0x4154)
     record Report(long tick, Input input, InputAge age, boolean hasUpdates, Memory memory, Clocks clocks)
-            implements ToController {}
+            implements TickAnswer {}
 
     /**
      * What a member has for the next epoch.
@@ -219,7 +223,7 @@ public sealed interface ToController extends Message {
      * @param nanos how long before the tick a producer was given the oldest event that the report's ranges lack
      */
     @Tag(0x2972)
-    record Lag(long tick, long nanos) implements ToController {
+    record Lag(long tick, long nanos) implements TickAnswer {
         public static final long FOLLOWS = -1;
     }
 

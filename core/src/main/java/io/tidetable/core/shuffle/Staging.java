@@ -28,8 +28,11 @@ public final class Staging {
     private final Map<Key, Staged<Parcel>> toRelay = new HashMap<>();
     private final Map<Key, Staged<Parcel>> relayed = new HashMap<>();
 
-    /** The newest from each relay, by its incarnation. */
-    private final Map<Long, ToExecutor.RelayedEarly> relayedEarly = new HashMap<>();
+    /** A relay may pass on an early tick's blocks before this node has taken those of the open epoch. */
+    private final Map<OfTick, ToExecutor.RelayedEarly> relayedEarly = new HashMap<>();
+
+    private record OfTick(long relay, long tick) {}
+
     /** The sizes of all blocks that have come or are held for the later rounds, by epoch and round. */
     private final Map<Round, Long> shuffled = new HashMap<>();
 
@@ -86,7 +89,7 @@ public final class Staging {
                 for (ToExecutor.TaskParcel sent : blocks.parcels())
                     toRelay.put(key(from, sent.origin()), new Staged<>(sent.origin(), sent.parcel()));
             }
-            case ToExecutor.RelayedEarly early -> relayedEarly.put(from, early);
+            case ToExecutor.RelayedEarly early -> relayedEarly.put(new OfTick(from, early.tick()), early);
             case ToExecutor.Withdrawal(List<Long> attempts) -> {
                 for (long attempt : attempts) {
                     var key = new OfAttempt(new ToExecutor.AttemptId(from, attempt));
@@ -114,7 +117,12 @@ public final class Staging {
     }
 
     Optional<ToExecutor.RelayedEarly> takeRelayedEarly(long relay, long tick) {
-        return Optional.ofNullable(relayedEarly.remove(relay)).filter(early -> early.tick() == tick);
+        return Optional.ofNullable(relayedEarly.remove(new OfTick(relay, tick)));
+    }
+
+    /** No epoch opens for an earlier tick any more. */
+    void dropRelayedBefore(long tick) {
+        relayedEarly.keySet().removeIf(key -> key.tick - tick < 0);
     }
 
     @Nullable

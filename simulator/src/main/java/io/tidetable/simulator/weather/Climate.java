@@ -14,6 +14,7 @@ import java.util.Objects;
  * @param producers how many producers give progress reports
  * @param plainSenders how many producers give no progress reports, beside those that do
  * @param workMillis the typical time of a worker's task, which sets how busy the cluster is
+ * @param hopMicros the typical time of a message between two nodes
  */
 public record Climate(
         int seed,
@@ -23,7 +24,8 @@ public record Climate(
         int moveMillis,
         int producers,
         int plainSenders,
-        int workMillis) {
+        int workMillis,
+        int hopMicros) {
 
     /** @param settings each as NAME=NUMBER; the others keep their defaults */
     public static Climate of(List<String> settings) {
@@ -42,7 +44,8 @@ public record Climate(
                 Objects.requireNonNullElse(given.remove("move"), 0),
                 Objects.requireNonNullElse(given.remove("producers"), 8),
                 Objects.requireNonNullElse(given.remove("plain"), 0),
-                Objects.requireNonNullElse(given.remove("work"), 8));
+                Objects.requireNonNullElse(given.remove("work"), 8),
+                Objects.requireNonNullElse(given.remove("hop"), 500));
         if (!given.isEmpty()) throw new IllegalArgumentException("there is no setting " + given.keySet());
         if (climate.partitionsPerNode == 0) throw new IllegalArgumentException("partitions must be at least 1");
         if (climate.stallPercent > 50) throw new IllegalArgumentException("stalls must be at most 50");

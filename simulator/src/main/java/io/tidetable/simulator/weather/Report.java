@@ -14,13 +14,16 @@ import java.util.stream.Collectors;
  * @param sick the machines with a lasting sickness
  * @param named whether, at the end, a problem in the status named one of them
  */
-public record Report(Kind kind, Service service, Reactions.Summary cluster, List<String> sick, boolean named) {
-    private static final String COLUMNS = "%-18s %7s %9s %10s %10s %11s %7s %11s %5s %10s  %-8s %-6s %s";
+public record Report(
+        Kind kind, Service service, ReadAges.Summary age, Reactions.Summary cluster, List<String> sick, boolean named) {
+    private static final String COLUMNS = "%-18s %7s %13s %8s %9s %10s %10s %11s %7s %11s %5s %10s  %-8s %-6s %s";
 
     public static String heading() {
         return COLUMNS.formatted(
                 "weather",
                 "stale",
+                "oldest read",
+                "epochs/s",
                 "bad Redis",
                 "update p99",
                 "update max",
@@ -38,6 +41,8 @@ public record Report(Kind kind, Service service, Reactions.Summary cluster, List
         return COLUMNS.formatted(
                 kind,
                 decimal("%.2f%%", service.stalePercent()),
+                age.medianNanos() / MILLI + ", " + age.p99Nanos() / MILLI + " ms",
+                decimal("%.2f", age.epochsPerSecond()),
                 decimal("%.2f%%", service.badRedisPercent()),
                 service.updateP99Millis() + " ms",
                 service.slowestUpdateMillis() + " ms",

@@ -27,6 +27,7 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
@@ -37,14 +38,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Drives epochs through their phases, one at a time. {@link InputAdmission} chooses what each takes, and {@link EpochTime}
+ * Drives epochs through their phases. {@link InputAdmission} chooses what each takes, and {@link EpochTime}
  * dates it.
  *
  * <pre>
  * waiting -> gathering reports -> open -> committing -> waiting
- *            gathering reports -> waiting, if there is nothing to do, or no room for the saved work
+ *            gathering reports -> waiting, if there is nothing to do, no room for the saved work, or a rival has overtaken a report
+ * committing -> gathering reports, if an {@link EarlyTick} was sent while the epoch was open
  * open -> overflowed, when a round is too large, a trial has ended or updates must go first, which the next decision aborts
  * gathering, open or overflowed -> waiting, when a decision raises the routing version
  * </pre>
@@ -82,7 +85,9 @@ public final class EpochCoordinator {
     private final StreamSpread spread = new StreamSpread();
     private final LastUpdates lastUpdates = new LastUpdates();
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
+    private final HeadStart headStart = new HeadStart();
     private Phase phase = Phase.WAITING;
+    private @Nullable EarlyTick earlyTick;
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
     private boolean quiet;
     private boolean trial;
@@ -91,8 +96,19 @@ public final class EpochCoordinator {
     /** Whether the epoch opened before all segments were active, or waited for a leaver. Its length then says nothing of its size. */
     private boolean early;
 
+    /** Whether the open epoch is of a kind that the next tick may overlap. */
+    private boolean overlaps;
+
+    /** The number of the newest tick, which may be an early one. */
     private long tick;
+
+    /** When the tick of the epoch under way was sent, and when its last report came. */
     private long tickNanos;
+
+    private long reportedNanos;
+
+    /** For how long all its reports lay waiting for the epoch before. That says nothing of its size or its owners. */
+    private long queuedNanos;
 
     /** From the tick before to the last one. */
     private long batchNanos;
@@ -138,34 +154,78 @@ public final class EpochCoordinator {
         if (phase == Phase.WAITING
                 && beat.isDue(now, freshness.awaitsAnswers())
                 && state.layout().staffed()) {
-            gather(now);
+            justEnded = false;
+            gather(now, sendTick(0, now));
         } else if (phase == Phase.GATHERING && reports.suffice(now)) {
+            justEnded = false;
             open(now);
         }
     }
 
-    private void gather(long now) {
-        phase = Phase.GATHERING;
-        justEnded = false;
-        batchNanos = now - tickNanos;
-        tickNanos = now;
+    /** Sends the next tick while the open epoch ends, if that is due. A proposal may be in flight. */
+    public void tickEarly() {
+        if (!overlaps || earlyTick != null || (phase != Phase.OPEN && phase != Phase.COMMITTING)) return;
+        long now = context.now();
+        if (headStart.dueNanos().orElse(Long.MAX_VALUE) > now || !beat.isDue(now, false)) return;
+        if (!freshness.hasAllLags()
+                || lastUpdates.areAwaited()
+                || disks.backpressure().stopsEvents()) return;
+        earlyTick = new EarlyTick(now, sendTick(epoch.epoch(), now));
+    }
+
+    /** Returns the members that it has asked. */
+    private Set<Peer> sendTick(long openEpoch, long now) {
         beat.ticked(now, state.intervalNanos());
-        requestIds.ticked(beat.latestNanos());
         Set<Peer> owners = Set.copyOf(state.layout().owners());
         // A newcomer is busy loading its code, and has no input before it has a lease.
-        reports.ticked(now, member -> owners.contains(member) || leases.mayHaveHeldOne(member));
+        Set<Peer> asked = reports.toAsk(member -> owners.contains(member) || leases.mayHaveHeldOne(member));
+        ToExecutor.Tick message = input.tick(++tick, openEpoch, disks.backpressure(), now);
+        passed(EpochStep.TICKING, message.epoch(state), 0);
+        asked.forEach(member -> context.send(member, message));
+        context.after(beat.latestNanos() - now, wake);
+        return asked;
+    }
+
+    private void gather(long sentNanos, Set<Peer> asked) {
+        phase = Phase.GATHERING;
+        batchNanos = sentNanos - tickNanos;
+        tickNanos = reportedNanos = sentNanos;
+        queuedNanos = 0;
+        requestIds.ticked(beat.latestNanos());
+        reports.ticked(sentNanos, asked);
         early = false;
         tasks.ticked();
         lastUpdates.ticked();
-        freshness.ticked(now, reports.asked());
-        passed(EpochStep.TICKING, state.nextEpoch(), 0);
-        ToExecutor.Tick message = input.tick(++tick, disks.backpressure(), now);
-        reports.asked().forEach(member -> context.send(member, message));
-        context.after(beat.latestNanos() - now, wake);
+        freshness.ticked(sentNanos, asked);
     }
 
-    public void reported(Peer from, ToController.Report report) {
-        if (report.tick() != tick) return;
+    /** Call once the epoch that it overlapped has been accounted for. */
+    private void gather(EarlyTick next) {
+        if (headStart.isOutdated(context.now() - next.sentNanos(), state.intervalNanos())) {
+            beat.tickAtOnce(context.now());
+            return;
+        }
+        gather(next.sentNanos(), next.asked());
+        next.answers().forEach(answer -> take(answer.from(), answer.message(), answer.nanos()));
+        if (reports.fromAll()) queuedNanos = context.now() - reportedNanos;
+    }
+
+    public void answered(Peer from, ToController.TickAnswer answer) {
+        if (answer.tick() != tick) return;
+        if (earlyTick == null) take(from, answer, context.now());
+        else earlyTick.answers().add(new EarlyTick.Answer(from, answer, context.now()));
+    }
+
+    private void take(Peer from, ToController.TickAnswer answer, long arrivalNanos) {
+        switch (answer) {
+            case ToController.Report report -> reported(from, report, arrivalNanos);
+            case ToController.Lag lag -> {
+                if (freshness.lagged(from, lag.nanos())) leases.renewAll();
+            }
+        }
+    }
+
+    private void reported(Peer from, ToController.Report report, long arrivalNanos) {
         if (phase != Phase.GATHERING) {
             // An epoch that went without this report makes no read fresh, so the next one does not wait for the beat.
             if (reports.wasLeftOut(from)) beat.tickAtOnce(context.now());
@@ -173,15 +233,18 @@ public final class EpochCoordinator {
         }
         if (report.age().lagNanos() != ToController.Lag.FOLLOWS)
             freshness.lagged(from, report.age().lagNanos());
-        tasks.reported(from, report, context.now() - tickNanos);
+        reportedNanos = arrivalNanos;
+        tasks.reported(from, report, arrivalNanos - tickNanos);
         reports.add(from, report);
     }
 
-    public void lagged(Peer from, ToController.Lag lag) {
-        if (lag.tick() == tick && freshness.lagged(from, lag.nanos())) leases.renewAll();
-    }
-
     private void open(long now) {
+        if (reports.areOvertaken()) {
+            phase = Phase.WAITING;
+            beat.tickAtOnce(now);
+            advance();
+            return;
+        }
         if (!time.read(reports, tickNanos)) {
             phase = Phase.WAITING;
             return;
@@ -216,6 +279,8 @@ public final class EpochCoordinator {
         early = !state.layout().settled();
         prepared.clear();
         trial = admitted.isTrial();
+        overlaps = !Format.V9.isAfter(state.format()) && !early && input.allowsEarlyTick(reports);
+        headStart.opened(reportedNanos - tickNanos, state.intervalNanos());
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
         passed(EpochStep.OPENING, epoch.epoch(), input.manifest().events());
         var message = ToExecutor.Opening.of(
@@ -259,7 +324,11 @@ public final class EpochCoordinator {
     }
 
     public void prepared(Peer from, ToController.Prepared report) {
-        if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) prepared.put(from, report);
+        if (phase != Phase.OPEN || report.epoch() != epoch.epoch()) return;
+        prepared.put(from, report);
+        if (prepared.size() > 1) return;
+        headStart.firstPrepared(context.now());
+        if (overlaps) context.after(headStart.dueNanos().orElseThrow() - context.now(), wake);
     }
 
     public void overflowed(ToController.Overflowed report) {
@@ -344,9 +413,10 @@ public final class EpochCoordinator {
                 prepared.values().stream().anyMatch(report -> report.shuffled().spilledBytes() > 0);
         time.committed(early, spilled && context.now() - openNanos > state.intervalNanos());
         finish(true);
+        headStart.committed(context.now(), state.intervalNanos());
         // One owner reads all of a large batch, or spills for a hot key, so such an epoch says nothing of who is slow.
         if (!input.heldWorkBack() && !spilled)
-            tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
+            tasks.committed(prepared, openNanos - tickNanos - queuedNanos, preparedNanos - tickNanos - queuedNanos);
         spreadStreams();
         lastUpdates.committed();
         costs.committed(prepared.values());
@@ -371,6 +441,9 @@ public final class EpochCoordinator {
                 millis(openNanos - tickNanos),
                 millis(preparedNanos - openNanos),
                 millis(context.now() - preparedNanos)));
+        EarlyTick next = earlyTick;
+        earlyTick = null;
+        if (next != null) gather(next);
     }
 
     /** Just after a commit, producers have least to send again. */
@@ -394,7 +467,7 @@ public final class EpochCoordinator {
         phase = Phase.WAITING;
         justEnded = true;
         if (caughtUp && !state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
-        if (!early) input.took(context.now() - tickNanos, batchNanos, reports);
+        if (!early) input.took(context.now() - tickNanos - queuedNanos, batchNanos, reports);
         leases.renewAll();
     }
 
@@ -405,6 +478,7 @@ public final class EpochCoordinator {
         if (wasOpen || phase == Phase.OVERFLOWED) context.tally().abortedEpochs++;
         if (phase != Phase.WAITING) beat.tickAtOnce(context.now());
         phase = Phase.WAITING;
+        earlyTick = null;
         return wasOpen;
     }
 
@@ -421,7 +495,7 @@ public final class EpochCoordinator {
         return input.full();
     }
 
-    /** True once after each epoch, and each tick that needed none, if it is asked before the next tick. */
+    /** True once after each epoch, and each tick that needed none, if it is asked before the next epoch goes on. */
     public boolean takeEnd() {
         boolean ended = justEnded;
         justEnded = false;
@@ -438,9 +512,9 @@ public final class EpochCoordinator {
         return (phase == Phase.WAITING && quiet) || !state.layout().settled() || isOverdue();
     }
 
-    /** Whether the beat allows the next tick. */
+    /** Whether the beat allows the next tick, or that has been sent early. */
     public boolean isTickDue() {
-        return context.now() >= beat.earliestNanos();
+        return phase == Phase.GATHERING || context.now() >= beat.earliestNanos();
     }
 
     /** Whether the epoch under way has taken over an interval. */
