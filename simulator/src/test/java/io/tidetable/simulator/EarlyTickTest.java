@@ -9,6 +9,7 @@ import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -50,8 +51,15 @@ class EarlyTickTest {
             });
         }
 
+        /** Quick reports would make an early tick needless. */
+        void delayReports() {
+            for (Server member : world.servers)
+                if (!member.equals(leader())) world.network.delay(member, leader(), TrafficClass.PROMPT, 12 * MILLI);
+        }
+
         void workSlowly(int seconds) {
             work();
+            delayReports();
             for (int second = 0; second < seconds; second++) {
                 commitNanos = world.dice.between(150, 650) * MILLI;
                 world.timeline.runFor(SECOND);
@@ -78,6 +86,7 @@ class EarlyTickTest {
         @BeforeEach
         void begin() {
             serve();
+            delayReports();
             taker = follower();
             world.timeline.every(50 * MILLI, () -> ask(taker, move(offset++)));
             world.timeline.runFor(3 * SECOND);
@@ -175,7 +184,7 @@ class EarlyTickTest {
         @Test
         void anEpochIsAsOldAsItsOwnTick() {
             long epoch = openAnEpochThatCommitsAfter(400);
-            long tickNanos = world.now();
+            long tickNanos = world.now() - 12 * MILLI;
             within(1, () -> state.committed() == epoch);
             world.control.stall(SECOND);
             assertTurnsStaleAt(tickNanos + 975 * MILLI);

@@ -99,6 +99,9 @@ public final class EpochCoordinator {
     /** Whether the open epoch is of a kind that the next tick may overlap. */
     private boolean overlaps;
 
+    /** From the commit before an early tick's epoch until that epoch opens. */
+    private boolean tickWasEarly;
+
     /** The number of the newest tick, which may be an early one. */
     private long tick;
 
@@ -194,7 +197,9 @@ public final class EpochCoordinator {
         requestIds.ticked(beat.latestNanos());
         reports.ticked(sentNanos, asked);
         early = false;
-        tasks.ticked();
+        // A second tick without an epoch would end the patience that late epochs earn.
+        if (!tickWasEarly) tasks.ticked();
+        tickWasEarly = false;
         lastUpdates.ticked();
         freshness.ticked(sentNanos, asked);
     }
@@ -206,6 +211,7 @@ public final class EpochCoordinator {
             return;
         }
         gather(next.sentNanos(), next.asked());
+        tickWasEarly = true;
         next.answers().forEach(answer -> take(answer.from(), answer.message(), answer.nanos()));
         if (reports.fromAll()) queuedNanos = context.now() - reportedNanos;
     }
@@ -245,6 +251,7 @@ public final class EpochCoordinator {
             advance();
             return;
         }
+        tickWasEarly = false;
         if (!time.read(reports, tickNanos)) {
             phase = Phase.WAITING;
             return;
@@ -279,8 +286,11 @@ public final class EpochCoordinator {
         early = !state.layout().settled();
         prepared.clear();
         trial = admitted.isTrial();
-        overlaps = !Format.V9.isAfter(state.format()) && !early && input.allowsEarlyTick(reports);
-        headStart.opened(reportedNanos - tickNanos, state.intervalNanos());
+        headStart.opened(reportedNanos - tickNanos);
+        overlaps = !Format.V9.isAfter(state.format())
+                && !early
+                && headStart.isWorthwhile(state.intervalNanos())
+                && input.allowsEarlyTick(reports);
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
         passed(EpochStep.OPENING, epoch.epoch(), input.manifest().events());
         var message = ToExecutor.Opening.of(
@@ -328,7 +338,10 @@ public final class EpochCoordinator {
         prepared.put(from, report);
         if (prepared.size() > 1) return;
         headStart.firstPrepared(context.now());
-        if (overlaps) context.after(headStart.dueNanos().orElseThrow() - context.now(), wake);
+        long dueNanos = headStart.dueNanos().orElseThrow();
+        // The beat wakes the controller by itself.
+        if (overlaps && dueNanos > Math.max(context.now(), beat.earliestNanos()))
+            context.after(dueNanos - context.now(), wake);
     }
 
     public void overflowed(ToController.Overflowed report) {
@@ -413,7 +426,7 @@ public final class EpochCoordinator {
                 prepared.values().stream().anyMatch(report -> report.shuffled().spilledBytes() > 0);
         time.committed(early, spilled && context.now() - openNanos > state.intervalNanos());
         finish(true);
-        headStart.committed(context.now(), state.intervalNanos());
+        headStart.committed(context.now());
         // One owner reads all of a large batch, or spills for a hot key, so such an epoch says nothing of who is slow.
         if (!input.heldWorkBack() && !spilled)
             tasks.committed(prepared, openNanos - tickNanos - queuedNanos, preparedNanos - tickNanos - queuedNanos);
