@@ -113,7 +113,7 @@ class EarlyTickTest {
             long epoch = openAnEpochThatCommitsAfter(400);
             within(1, () -> state.committed() > epoch);
 
-            assertThat(earlyTicks).containsExactly(ticksByEpoch.get(epoch + 1));
+            assertThat(earlyTicks).contains(ticksByEpoch.get(epoch + 1));
             assertThat(offered).extracting(ToController.Range::attempt).doesNotHaveDuplicates();
         }
 

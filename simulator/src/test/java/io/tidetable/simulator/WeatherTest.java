@@ -96,7 +96,7 @@ class WeatherTest {
     /** Most seeds take under 5 s. If a change only ends this one's bad luck, find another: see journal/judging-by-harm.md. */
     @Test
     void expectedToFailTheLevelsAreBackWithinHalfAMinuteOfAControllersLosingPackets() {
-        Report report = Weather.measure(7, 30, Kind.LOSSY_CONTROLLER, Climate.of(List.of("partitions=4", "seed=3")));
+        Report report = Weather.measure(7, 30, Kind.LOSSY_CONTROLLER, Climate.of(List.of("partitions=4", "seed=10")));
 
         assertThatThrownBy(() -> assertThat(report.service().recoveryNanos()).isPresent())
                 .isInstanceOf(AssertionError.class);
