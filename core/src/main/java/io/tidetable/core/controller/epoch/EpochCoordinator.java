@@ -288,7 +288,6 @@ public final class EpochCoordinator {
         trial = admitted.isTrial();
         headStart.opened(reportedNanos - tickNanos);
         overlaps = !Format.V9.isAfter(state.format())
-                && !early
                 && headStart.isWorthwhile(state.intervalNanos())
                 && input.allowsEarlyTick(reports);
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
