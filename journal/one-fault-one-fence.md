@@ -37,4 +37,9 @@ These were judged by reasoning and in the simulator. None was timed on a fleet.
 | a death | 6 | 0 |
 | a slow disk | 7 | 1 |
 
+The tests also pass with 300 nodes (`-DfleetNodes=300`), which takes ten minutes.
+
+On real processes, five one-core nodes ran at their capacity while another program took up to 35% of each core ([`capacity`](../experiments/work-by-speed)). The old build fenced four nodes as short of processor time in three minutes, and committed 0.3 to 1.4 million events a second.
+In two runs with this change no node was fenced, and 1.7 to 2.4 million were committed. Those two ran side by side, and the old build ran once. The bug's own script, which kills a node, was not run again.
+
 **The cost:** a second sick machine harms for up to 30 s, where it was fenced after 4 s. Six sick machines among 68 take two and a half minutes. A third sick machine among fewer than 30 is not fenced at all, though `status` names it.

@@ -65,25 +65,35 @@ Moves are free and exact in the model, which flatters a design with many rounds:
 | equal; σ 0.5 for 2 s | 5 | 112 | 116, 22, 12,519 | 112, 0, 0 | 112, 0, 0 |
 | | 68 | 204 | 218, 24, 12,650 | 204, 0, 0 | 204, 0, 0 |
 | | 300 | 258 | 281, 25, 12,918 | 258, 0, 0 | 258, 0, 0 |
-| equal; σ 0.3 for 20 s | 5 | 85 | 83, 14, 7,860 | 85, 0.4, 89 | 85, 1.2, 335 |
-| | 68 | 121 | 120, 23, 10,095 | 122, 25, 480 | 121, 0.4, 50 |
-| | 300 | 145 | 150, 24, 10,407 | 146, 85, 506 | 146, 0.6, 47 |
-| up to 2.3 times apart; σ 0.2 for 2 s | 5 | 96 | 78, 1, 527 | 87, 1, 234 | 79, 1, 387 |
-| | 68 | 122 | 103, 21, 4,511 | 116, 10, 217 | 100, 1, 376 |
+| equal; σ 0.3 for 20 s | 5 | 85 | 83, 14, 7,860 | 85, 0.4, 89 | 86, 2.4, 643 |
+| | 68 | 121 | 120, 23, 10,095 | 122, 25, 480 | 121, 0.6, 88 |
+| | 300 | 145 | 150, 24, 10,407 | 146, 85, 506 | 149, 4.2, 152 |
+| up to 2.3 times apart; σ 0.2 for 2 s | 5 | 96 | 78, 1, 527 | 87, 1, 234 | 78, 1, 399 |
+| | 68 | 122 | 103, 21, 4,511 | 116, 10, 217 | 99, 1, 378 |
 | | 300 | 137 | 115, 22, 4,630 | 130, 30, 204 | 110, 1, 366 |
-| up to 2.3 times apart; σ 0.5 for 2 s | 5 | 127 | 115, 22, 13,159 | 127, 0, 0 | 117, 1, 472 |
-| | 68 | 234 | 224, 24, 12,158 | 230, 4, 103 | 217, 1, 380 |
-| | 300 | 299 | 289, 25, 12,316 | 297, 19, 114 | 273, 1, 367 |
+| up to 2.3 times apart; σ 0.5 for 2 s | 5 | 127 | 115, 22, 13,159 | 127, 0, 0 | 113, 1, 414 |
+| | 68 | 234 | 224, 24, 12,158 | 230, 4, 103 | 207, 1, 380 |
+| | 300 | 299 | 289, 25, 12,316 | 297, 19, 114 | 263, 1, 370 |
 
 | design | verdict |
 | --- | --- |
 | No speeds | It never chases noise, but on unlike machines the slowest owner takes up to a quarter longer. Rented machines differ that much, and their operator does not know which are the slow ones. |
 | 0.9.0 | It wins on unlike machines, but loses up to 9% on equal ones, and never comes to rest. |
 | All samples agree: an owner's speed falls when twelve samples of 4 s are all a fifth below it | Our first attempt, and a poor one. Each owner is judged alone, so a lasting difference hides in that owner's noise, and each verdict is a round of its own. It gained 0 to 9%. |
-| **A trial:** the speeds that the first 32 s suggest must have shortened each 4 s of the next 32 s by a tenth | Chosen. It asks whether the differences repeat themselves, and all owners are evidence for that. So it gets surer as the cluster grows, where a threshold gets less sure. |
+| **A trial:** the speeds that the first 32 s suggest must have shortened seven of the next eight samples of 4 s, and the median one by a factor of 1.15 | Chosen. It asks whether the differences repeat themselves, and all owners are evidence for that. So it gets surer as the cluster grows, where a threshold gets less sure. |
 
-The length of the trial decides how slow a noise it can tell from a lasting difference. With spells of 20 s, 68 equal owners had 23 rounds at 24 s, 4.8 at 48 s, and 0.4 at 64 s. **Such slow noise still causes a move now and then.**
+The length of the trial decides how slow a noise it can tell from a lasting difference. With spells of 20 s and the first form of the trial, 68 equal owners had 23 rounds at 24 s, 4.8 at 48 s, and 0.4 at 64 s. **Such slow noise still causes a move now and then.**
 At first a change did not clear the samples, and the same samples then passed one trial after another.
+
+That first form demanded a gain of a tenth in every sample. It did as well in the model, but **it never moved a partition on real nodes.** Five pinned nodes ran at their capacity, and another program took a third of two of the cores for two minutes.
+In a second run, the logged samples showed why that can happen. An overloaded cluster has only two epochs in a sample, and a quicker owner's pace wavered between 0.46 and 0.86 of the median's, so some sample always fell short. A sample also lasted 5.3 s, since its overshoot was dropped. Both are mended.
+
+| on five real nodes, one run each | result |
+| --- | --- |
+| Equal cores, of which another program took 0 to 35% by turns, for 40 s | No move and no fence. That is shorter than a trial, so it shows little. |
+| Two nodes had a lower priority on one shared core, and took 1.2 to 1.9 times as long | After about a minute they went from 64 partitions each to 50 and 49, and nothing moved in the next minute. |
+
+**The gain is shown only in the model.** Nodes that share one core cannot gain by moves, and the final form has not run on pinned cores or on a fleet. If `capacity` shows no gain there, delete `Speeds`.
 
 The balancer now treats new speeds as it treats new weights. Its second way of moving partitions (`levelAtOnce`), the state that went with it, and the price are deleted.
 

@@ -35,7 +35,7 @@ The three were not timed apart. With them the script passed, at 1.9 million even
 | seconds of backlog | 8.3 | 8.2 | 7.5 | 4.4 | 2.1 | 0.8 |
 | partitions owned, of 819 | 0 | 0 | 78 | 787 | 787 | 787 |
 
-From 15 to 30 s the node's core was full, with a cold JVM and about 10 s of lineage to replay. In that run its other places still came 16 at a time, so it followed only 372 partitions at the end. That limit is gone too.
+From 15 to 30 s the node's core was full, with a cold JVM and about 10 s of lineage to replay. In that run its other places still came 16 at a time, so it followed only 372 partitions at the end. That limit is gone too, but only the simulator has run the final form, and real nodes have not run it with standbys.
 
 **Cost:** for each new node, over a share of the partitions are being copied at once, where the limit was a sixteenth of all. Their former followers keep their copies meanwhile (R14). A real repair that starts then shares the pace with those copies.
 

@@ -16,7 +16,7 @@ import java.util.stream.DoubleStream;
  * multiplies the owners' weights by their speeds.
  *
  * <p>On shared hosts every machine is slow at times, and among hundreds one always is. Moves cannot follow that, and only cost time.
- * So new speeds must first pass a trial: those that the earlier half of the recent samples suggests must have shortened every sample
+ * So new speeds must first pass a trial: those that the earlier half of the recent samples suggests must have shortened the samples
  * of the later half. Noise fails that trial, since it does not repeat itself. See journal/work-by-speed.md.
  */
 public final class Speeds {
@@ -29,8 +29,11 @@ public final class Speeds {
     /** Together they cover about a minute. A shorter trial mistakes a host's slow spell for a slow machine. */
     private static final int SAMPLES = 16;
 
-    /** New speeds must shorten the slowest owner's rounds by this factor, in each sample of their trial. */
-    private static final double WORTH_FACTOR = 1.1;
+    /** New speeds must shorten the slowest owner's rounds by this factor, in the median sample of their trial. */
+    private static final double WORTH_FACTOR = 1.15;
+
+    /** They may gain nothing in so many samples. */
+    private static final int MAX_FAILED_SAMPLES = 1;
 
     /** One owner's recovery shortens rounds too little to pass a trial. It counts once all samples show it this much quicker. */
     private static final double RECOVERY_FACTOR = 1.25;
@@ -84,7 +87,7 @@ public final class Speeds {
     void ticked(long elapsedNanos, List<Peer> members) {
         sampledNanos += elapsedNanos;
         if (sampledNanos < sampleNanos) return;
-        sampledNanos = 0;
+        sampledNanos %= sampleNanos;
         samples.add(new Sample(meanPaces(epochs), epochs.stream().anyMatch(Sample::busy)));
         epochs.clear();
         if (samples.size() > SAMPLES) samples.removeFirst();
@@ -98,8 +101,7 @@ public final class Speeds {
         Map<Peer, Double> measured = suggestedBy(samples);
         // Rounds that are too short to measure need no sharing out.
         if (samples.stream().allMatch(sample -> sample.paces.isEmpty())) speeds.clear();
-        else if (samples.subList(SAMPLES / 2, SAMPLES).stream().allMatch(sample -> shortens(suggested, sample)))
-            speeds.putAll(measured);
+        else if (passTrial(suggested)) speeds.putAll(measured);
         else {
             List<Map<Peer, Double>> bySample =
                     samples.stream().map(sample -> suggestedBy(List.of(sample))).toList();
@@ -134,10 +136,18 @@ public final class Speeds {
                                 Collectors.averagingDouble(pace -> StrictMath.log(pace.getValue())), StrictMath::exp)));
     }
 
-    private boolean shortens(Map<Peer, Double> suggested, Sample sample) {
-        return sample.busy
-                && longestRound(sample, this::of)
-                        > WORTH_FACTOR * longestRound(sample, owner -> suggested.getOrDefault(owner, of(owner)));
+    private boolean passTrial(Map<Peer, Double> suggested) {
+        double[] gains = samples.subList(SAMPLES / 2, SAMPLES).stream()
+                .mapToDouble(sample -> gain(suggested, sample))
+                .toArray();
+        return DoubleStream.of(gains).filter(gain -> gain <= 1).count() <= MAX_FAILED_SAMPLES
+                && quantile(DoubleStream.of(gains), 0.5) > WORTH_FACTOR;
+    }
+
+    /** By what factor those speeds would have shortened the sample's rounds. An epoch with time to spare gains nothing. */
+    private double gain(Map<Peer, Double> suggested, Sample sample) {
+        if (!sample.busy) return 1;
+        return longestRound(sample, this::of) / longestRound(sample, owner -> suggested.getOrDefault(owner, of(owner)));
     }
 
     /** What the slowest owner would have taken, had the work been shared out by those speeds. */

@@ -52,6 +52,17 @@ class SpeedsTest {
     }
 
     @Test
+    void aLastingDifferenceCountsThoughItFadesAtTimes() {
+        for (int spell = 0; spell < 6; spell++) {
+            Arrays.fill(slowness, 20, 30, 2);
+            roundsOfMovesIn(28, true);
+            Arrays.fill(slowness, 20, 30, 1.2);
+            roundsOfMovesIn(4, true);
+        }
+        assertThat(speeds.of(owners.getLast())).isLessThan(0.7);
+    }
+
+    @Test
     void nothingMovesWhileEpochsAreShort() {
         slowness[0] = 3;
         assertThat(roundsOfMovesIn(600, false)).isZero();
