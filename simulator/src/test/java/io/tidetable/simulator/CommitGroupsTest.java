@@ -27,6 +27,7 @@ class CommitGroupsTest extends AccountScript {
     private static final int PER_COMMIT_GROUP = (int) (LINGER_NANOS / GAP_NANOS);
 
     private final List<List<Reply>> answers = new ArrayList<>();
+    private TrafficMeter meter;
 
     CommitGroupsTest() {
         super(new Setup(
@@ -44,7 +45,8 @@ class CommitGroupsTest extends AccountScript {
     @BeforeEach
     void startServing() {
         serve();
-        var _ = world.network.chargeForPackets(new Wire.Costs(MICRO, 0));
+        meter = new TrafficMeter(world, world.network.chargeForPackets(new Wire.Costs(MICRO, 0)), new Phases(world));
+        world.watch(meter);
     }
 
     @Test
@@ -86,6 +88,40 @@ class CommitGroupsTest extends AccountScript {
         for (int i = 0; i < answers.size(); i++)
             assertThat(answers.get(i).isEmpty())
                     .isEqualTo(peers(keys.get(i % keys.size())).contains(paused));
+    }
+
+    @Test
+    void thinCommitGroupsAreStretchedWhileAppendsAreSlow() {
+        assertThat(millisBetweenAppends(MILLI)).isBetween(6.0, 8.0);
+
+        world.servers.forEach(server -> server.handicaps.sendDelayNanos = 11 * MILLI);
+        assertThat(millisBetweenAppends(MILLI)).isBetween(20.0, 25.0);
+        assertThat(millisBetweenAppends(GAP_NANOS)).as("large groups").isBetween(5.5, 6.5);
+
+        world.servers.forEach(server -> server.handicaps.sendDelayNanos = 0);
+        assertThat(millisBetweenAppends(MILLI)).isBetween(6.0, 8.0);
+        within(1, () -> saved() == answers.size());
+    }
+
+    @Test
+    void oneSlowFollowerStretchesNoCommitGroup() {
+        world.serverAt(peers(ACCOUNT).getLast().address()).handicaps.sendDelayNanos = 22 * MILLI;
+        assertThat(millisBetweenAppends(MILLI)).isBetween(6.0, 8.0);
+    }
+
+    /** From the owner to one peer, in the third second of a stream of updates. */
+    private double millisBetweenAppends(long gapNanos) {
+        List<Ledger.Key> keys = ownedKeys();
+        double perNode = 0;
+        for (int second = 0; second < 3; second++) {
+            for (int i = 0; i < 1000 * MILLI / gapNanos; i++) {
+                send(keys.get(i % keys.size()));
+                world.timeline.runFor(gapNanos);
+            }
+            perNode = meter.take(1).byKind().get("Append").messages();
+        }
+        int nodes = world.servers.size();
+        return 1000 * (nodes - 1) / (perNode * nodes);
     }
 
     private List<Peer> peers(Ledger.Key key) {

@@ -63,11 +63,18 @@ public final class GroupCommit {
      */
     private final List<Sent> uncounted = new ArrayList<>();
 
+    private final AppendTimes times;
     private long commitGroups;
     private int awaited;
 
     public GroupCommit(Context context) {
         this.context = context;
+        times = new AppendTimes(context.tuning().updateLinger().toNanos());
+    }
+
+    /** As {@link AppendTimes#stretchedNanos}, but a node with ample time has no need to spare packets. */
+    long stretchedNanos() {
+        return context.host().lingerDivisor() > 2 ? 0 : times.stretchedNanos();
     }
 
     /** Commit groups keep to the wall clock, so that where clocks agree a follower syncs its owners' commit groups together. */
@@ -138,6 +145,7 @@ public final class GroupCommit {
         if (outlet == null || !context.state().isMember(from)) return;
         Sent sent = outlet.unsynced.removeFirst();
         context.waits().answered(from, sent.nanos, context.now());
+        times.answered(context.now() - sent.nanos);
         uncounted.add(answer.fenced().isEmpty() ? sent : without(sent, Set.copyOf(answer.fenced())));
         if (awaited > 0 && sent.awaitedIn == commitGroups) awaited--;
         if (awaited == 0 || sent.awaitedIn != commitGroups) countCopies();

@@ -16,6 +16,9 @@ final class UpdateInbox {
     /** A flood must not keep the protocol thread from its other work. */
     private static final int MAX_PER_COMMIT_GROUP = 2048;
 
+    /** A larger commit group shares its packets well enough. */
+    private static final int MOST_STRETCHED = 32;
+
     private static final int SPARE_BATCHES = 4;
 
     private final Context context;
@@ -49,9 +52,13 @@ final class UpdateInbox {
 
     private void commitGroup() {
         // Waiting gains nothing for a lone caller, whose updates neither come together nor overlap.
-        boolean hasCompany = drain() > 1 || groupCommit.busy();
+        int taken = drain();
+        boolean hasCompany = taken > 1 || groupCommit.busy();
         long commitGroupNanos = hasCompany ? lingerNanos / context.host().lingerDivisor() : 0;
-        groupCommit.flush(commitGroupNanos);
+        long stretchedNanos = hasCompany && taken <= MOST_STRETCHED ? groupCommit.stretchedNanos() : 0;
+        // Slow appends come too far apart for a follower's sync, or a caller's answers, to wait for them all.
+        groupCommit.flush(stretchedNanos > 0 ? 0 : commitGroupNanos);
+        commitGroupNanos = Math.max(commitGroupNanos, stretchedNanos);
         if (commitGroupNanos > 0) {
             context.host()
                     .urgentlyAfter(
