@@ -49,7 +49,7 @@ class EpochSharesTest extends Script {
     }
 
     @Test
-    void butOnlyAPartOfThatSinceItRunsInColdCode() {
+    void andNoLessThanTheEpochAfterIt() {
         commitOnce();
         Server victim = follower();
         victim.kill();
@@ -58,7 +58,7 @@ class EpochSharesTest extends Script {
         long first = firstEpochWithBacklog().getFirst();
         within(2, () -> taken().getFirst() > first);
 
-        assertThat(taken().getFirst() - first).isGreaterThan(2 * first);
+        assertThat(taken().getFirst() - first).isLessThanOrEqualTo(first);
     }
 
     @Test

@@ -49,9 +49,6 @@ final class Reporter {
     private StreamQuotas quotas;
     private Runnable reporting = () -> {};
 
-    /** From a loss until the next report. */
-    private boolean recovering;
-
     private RemoteClock controllersClock = new RemoteClock();
     private Peer clockOwner;
     private ToExecutor.@Nullable Tick tick;
@@ -102,7 +99,7 @@ final class Reporter {
     }
 
     StreamQuotas quotas() {
-        return recovering ? quotas.forRecovery() : quotas;
+        return quotas;
     }
 
     /** R2: call before the streams follow a new routing version. */
@@ -110,7 +107,6 @@ final class Reporter {
         tasks.startOver();
         tick = null;
         quotas = quotas.afterOutage();
-        recovering |= state.layout().recovering();
         if (!clockOwner.equals(state.controller())) controllersClock = new RemoteClock();
         clockOwner = state.controller();
     }
@@ -216,7 +212,6 @@ final class Reporter {
             stream.demand().ifPresent(demands::add);
         }
         quotas = next;
-        recovering = false;
         hasReported = true;
         List<Attempt> offered =
                 tasks.started().stream().filter(attempt -> attempt.offered).toList();

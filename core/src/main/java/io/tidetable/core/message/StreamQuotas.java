@@ -12,8 +12,6 @@ public record StreamQuotas(long liveBytes, int calmTicks, long bulkBytes, boolea
     /** After this many doublings even a share of one byte holds a gigabyte. */
     public static final int MAX_CALM_TICKS = 30;
 
-    private static final int RECOVERY_DIVISOR = 4;
-
     /** What a stream gets while nothing is known of what the cluster can manage. */
     public static StreamQuotas first(int rangeBytes) {
         return new StreamQuotas(Math.ceilDiv(rangeBytes, 16), 0, Math.ceilDiv(rangeBytes, 4), false);
@@ -29,14 +27,6 @@ public record StreamQuotas(long liveBytes, int calmTicks, long bulkBytes, boolea
 
     public StreamQuotas afterOutage() {
         return new StreamQuotas(liveBytes, 0, bulkBytes, bulkAlone);
-    }
-
-    /**
-     * For the first epoch after a loss. It runs in cold code, on the cores that the new terms need to start their logs,
-     * and their updates wait for both. The backlog is left to the epochs after it.
-     */
-    public StreamQuotas forRecovery() {
-        return new StreamQuotas(Math.ceilDiv(liveBytes, RECOVERY_DIVISOR), 0, bulkBytes, bulkAlone);
     }
 
     public long bytes(boolean bulk) {
