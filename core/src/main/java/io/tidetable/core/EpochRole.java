@@ -79,6 +79,13 @@ final class EpochRole implements Role {
         executor.advance();
     }
 
+    /** Takes what outlasts the sender's routing version. Call for each message, before {@link #receive}. */
+    void keep(Peer from, long routingVersion, ToExecutor message) {
+        if (message instanceof ToExecutor.ToKeeper kept) executor.keep(from, routingVersion, kept);
+        if (message instanceof ToExecutor.Blocks blocks)
+            blocks.large().forEach(block -> executor.keep(from, routingVersion, block));
+    }
+
     void receive(Peer from, ToExecutor message) {
         switch (message) {
             case ToExecutor.Tick tick -> {
@@ -105,6 +112,7 @@ final class EpochRole implements Role {
                 ingest.gatedTables().close(opening.closing());
                 executor.open(opening.unpack(state.layout().owners()));
             }
+            case ToExecutor.ToKeeper _ -> executor.advance();
             case ToExecutor.Records records -> executor.stage(from, records);
             case ToExecutor.FetchBlock fetch -> executor.answer(from, fetch);
             case ToExecutor.FetchedBlock fetched -> executor.fetched(from, fetched);

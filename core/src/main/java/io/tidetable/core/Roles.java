@@ -190,6 +190,7 @@ final class Roles {
         switch (envelope.message()) {
             case ToExecutor message -> {
                 if (message instanceof ToExecutor.Opening) reading.epochOpened();
+                epochs.keep(from, envelope.routingVersion(), message);
                 if (envelope.routingVersion() != context.state().routingVersion()) return;
                 if (message instanceof ToExecutor.Opening opening) membership.opened(opening);
                 epochs.receive(from, message);

@@ -7,6 +7,7 @@ import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.core.spi.engine.OffHeap;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.StageWork;
 import io.tidetable.core.spi.storage.SpillFile;
@@ -24,6 +25,7 @@ import io.tidetable.engine.jar.JarLoader;
 import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.engine.memory.NativeBlocks;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.shuffle.BlockSplitter;
 import io.tidetable.engine.spill.SpillSizes;
 import io.tidetable.engine.store.BatchRead;
 import io.tidetable.engine.store.Store;
@@ -161,6 +163,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public Rows create(int partition) {
         return store.create(partition);
+    }
+
+    @Override
+    public List<byte[]> split(byte[] block, Routing routing) {
+        return BlockSplitter.split(block, routing);
     }
 
     @Override

@@ -41,9 +41,11 @@ class ShuffleLimitTest extends SmallEpochs {
             public void sent(Server from, Server to, Message message) {
                 switch (message) {
                     case ToExecutor.Block block -> routedBytes += block.records().length;
-                    case ToExecutor.Blocks blocks ->
+                    case ToExecutor.Blocks blocks -> {
+                        blocks.large().forEach(block -> sent(from, to, block));
                         blocks.parcels()
                                 .forEach(sent -> routedBytes += sent.parcel().bytes());
+                    }
                     default -> {}
                 }
             }

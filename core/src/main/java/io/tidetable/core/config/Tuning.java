@@ -115,6 +115,15 @@ public record Tuning(
         return shuffleBytes(epochBytes);
     }
 
+    /** How much of its read tasks' blocks a node keeps after sending them, so that they survive a change of owners. */
+    public long keptBlockBytes() {
+        return keptBlockBytes(epochBytes);
+    }
+
+    public static long keptBlockBytes(long epochBytes) {
+        return epochBytes / 2;
+    }
+
     public static long shuffleBytes(long epochBytes) {
         return Math.min(epochBytes, 96L << 20) * 8 / 3;
     }

@@ -18,6 +18,7 @@ import io.tidetable.core.shuffle.BlockFetcher;
 import io.tidetable.core.shuffle.EarlyRelay;
 import io.tidetable.core.shuffle.Grid;
 import io.tidetable.core.shuffle.HeldBlocks;
+import io.tidetable.core.shuffle.LargeBlocks;
 import io.tidetable.core.shuffle.RoundInput;
 import io.tidetable.core.shuffle.Staging;
 import io.tidetable.core.spi.cluster.Peer;
@@ -136,6 +137,7 @@ public final class EpochExecutor {
     private final HistoryReplicator replicator;
     private final Runnable released;
     private final Staging staging = new Staging();
+    private final LargeBlocks largeBlocks;
     private final BlockSender sender;
     private EarlyRelay earlyRelay;
     private Runnable onPrepared = () -> {};
@@ -171,6 +173,7 @@ public final class EpochExecutor {
         this.takenOver = takenOver;
         this.replicator = replicator;
         this.released = released;
+        largeBlocks = new LargeBlocks(state, context.self(), context.ports().engine()::split);
         sender = new BlockSender(context);
         earlyRelay = new EarlyRelay(context, staging);
         routingVersion = state.routingVersion();
@@ -188,7 +191,12 @@ public final class EpochExecutor {
         advance();
     }
 
+    public void keep(Peer from, long sendersRoutingVersion, ToExecutor.ToKeeper message) {
+        largeBlocks.receive(from, sendersRoutingVersion, message);
+    }
+
     public void stage(Peer from, ToExecutor.Records records) {
+        if (records instanceof ToExecutor.Withdrawal withdrawal) largeBlocks.withdraw(from, withdrawal);
         // The epoch is about to be aborted, and keeping its blocks could take any amount of memory.
         if (run != null && run.overflowed && !run.aborting) return;
         staging.add(from, records);
@@ -215,6 +223,7 @@ public final class EpochExecutor {
             routingVersion = state.routingVersion();
             opened = null;
             staging.clear();
+            largeBlocks.rerouted();
             earlyRelay = new EarlyRelay(context, staging);
         }
         Run ending = run;
@@ -224,6 +233,7 @@ public final class EpochExecutor {
             context.host().passed(EpochStep.COMMITTED, ending.epoch(), 0);
             ending.lineage.committed(context.now());
             staging.dropOvertaken(state);
+            largeBlocks.dropOvertaken();
         } else if (ending.routingVersion != routingVersion) {
             abort(ending);
         }
@@ -269,7 +279,7 @@ public final class EpochExecutor {
         Run current = run;
         if (current == null || current.aborting || hasOverflowed(current)) return;
         if (current.running || current.round == current.rounds) return;
-        Optional<List<byte[]>> input = current.input.take(staging);
+        Optional<List<byte[]>> input = current.input.take(staging, largeBlocks);
         if (input.isEmpty()) return;
         if (current.readsBatch) readBatch(current, input.get());
         else runRound(current, input.get());

@@ -1,9 +1,11 @@
 package io.tidetable.core.ingest;
 
+import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
+import io.tidetable.core.shuffle.SentBlocks;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.wire.batch.BatchKind;
@@ -46,6 +48,10 @@ final class Attempt {
     @Nullable
     Span sent;
 
+    /** Set with {@link #sent}, if it may survive a change of the routing version. */
+    @Nullable
+    SentBlocks blocks;
+
     /** Set once its task has ended, for as long as its blocks take room. */
     RoutingBudget.@Nullable Claim claim;
 
@@ -80,6 +86,10 @@ final class Attempt {
         this.from = from;
         this.to = from;
         this.arrivalNanos = arrivalNanos;
+    }
+
+    ToExecutor.Origin origin() {
+        return new ToExecutor.Origin(number, stream, from);
     }
 
     /** A read task has one kind of input. A batch without events goes with any. */

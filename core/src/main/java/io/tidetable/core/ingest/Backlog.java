@@ -179,8 +179,7 @@ final class Backlog {
         return !unrouted.isEmpty() && (all || unrouted.getFirst().bytes >= rangeBytes || hasShare());
     }
 
-    /** @param rewind R2: whether the routing version has changed */
-    void follow(StreamPosition position, boolean rewind, Resends resends) {
+    void follow(StreamPosition position, Resends resends) {
         allAwaitCommit = false;
         boolean moved = committed != position.next();
         committed = position.next();
@@ -197,7 +196,26 @@ final class Backlog {
         }
         if (moved) resends.streamMoved(waiting, position);
         // What follows an attempt that lost must wait until that one's batches have been compared with the winner's.
-        if (rewind || lost || attempts.isEmpty() || attempts.getFirst().from != committed) dropAttempts();
+        if (lost || attempts.isEmpty() || attempts.getFirst().from != committed) dropAttempts();
+        takeAll();
+    }
+
+    /**
+     * R2: call in each new routing version. It keeps its first attempts for as long as they survive, up to its share, and makes the
+     * others anew.
+     */
+    void rewind(Predicate<Attempt> survives) {
+        int kept = 0;
+        long bytes = 0;
+        for (Attempt attempt : attempts) {
+            if (bytes >= share.bytes(bulk) || !survives.test(attempt)) break;
+            attempt.offered = false;
+            attempt.inOpenEpoch = false;
+            attempt.holdsShare = true;
+            bytes += attempt.bytes;
+            kept++;
+        }
+        dropAttemptsAfter(kept);
         takeAll();
     }
 
@@ -282,11 +300,15 @@ final class Backlog {
     }
 
     private void dropAttempts() {
-        attempts.forEach(attempt -> attempt.over = true);
-        attempts.clear();
+        dropAttemptsAfter(0);
+    }
+
+    /** @param kept so many that have been sent */
+    private void dropAttemptsAfter(int kept) {
+        while (attempts.size() > kept) attempts.removeLast().over = true;
         unrouted.clear();
         allAwaitCommit = false;
-        taken = committed;
+        taken = attempts.isEmpty() ? committed : attempts.getLast().to;
     }
 
     /** @param closedTimestampNanos whatever was committed before this moment is known here */

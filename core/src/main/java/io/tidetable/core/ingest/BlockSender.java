@@ -3,14 +3,20 @@ package io.tidetable.core.ingest;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.shuffle.Grid;
+import io.tidetable.core.shuffle.SentBlocks;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
@@ -21,6 +27,7 @@ public final class BlockSender {
 
     private static final class Outbox {
         final List<ToExecutor.TaskParcel> parcels = new ArrayList<>();
+        final List<ToExecutor.Block> large = new ArrayList<>(0);
         long bytes;
     }
 
@@ -29,8 +36,10 @@ public final class BlockSender {
     /** By relay. The small output of all read tasks waits here for the tick, to share one message. */
     private final Map<Peer, Outbox> gathered = new LinkedHashMap<>();
 
+    /** The owners that may keep large blocks of this node's read tasks. */
+    private final Set<Peer> keepers = new LinkedHashSet<>();
+
     private Grid grid = new Grid(List.of());
-    private long routingVersion;
 
     public BlockSender(Context context) {
         this.context = context;
@@ -42,25 +51,100 @@ public final class BlockSender {
      *
      * @param blocks one for each owner
      */
-    void send(Attempt attempt, List<Peer> owners, List<byte[]> blocks) {
-        followRoutingVersion();
+    SentBlocks send(Attempt attempt, Layout layout, List<byte[]> blocks) {
+        var large = new BitSet();
+        for (int owner = 0; owner < blocks.size(); owner++) large.set(owner, isLarge(blocks.get(owner)));
+        if (!ToExecutor.ToKeeper.outlastsRouting(context.state())) large.clear();
+        send(attempt, layout.owners(), blocks, large::get, owner -> block(attempt, blocks.get(owner)));
+        return new SentBlocks(layout, blocks, large);
+    }
+
+    /**
+     * R2: call in each new routing version, before anything else is sent. It voids all that has been sent, except for those
+     * attempts, and sends each owner what it lacks of them.
+     *
+     * @param surviving with a part for each of the present owners
+     */
+    void reroute(Map<Attempt, List<SentBlocks.Part>> surviving) {
+        gathered.clear();
+        List<Peer> owners = context.state().layout().owners();
+        if (ToExecutor.ToKeeper.outlastsRouting(context.state())) {
+            for (Peer keeper : keepers) {
+                int place = owners.indexOf(keeper);
+                List<Long> kept = new ArrayList<>();
+                surviving.forEach((attempt, parts) -> {
+                    if (place >= 0 && parts.get(place).isKept()) kept.add(attempt.number);
+                });
+                context.send(keeper, TrafficClass.EPOCH, new ToExecutor.KeepOnly(kept));
+            }
+        }
+        keepers.clear();
+        surviving.forEach((attempt, parts) -> sendLacked(attempt, owners, parts));
+    }
+
+    private void sendLacked(Attempt attempt, List<Peer> owners, List<SentBlocks.Part> parts) {
+        List<byte[]> lacked = parts.stream().map(SentBlocks.Part::lacked).toList();
+        send(attempt, owners, lacked, owner -> parts.get(owner).isKept() || isLarge(lacked.get(owner)), owner -> {
+            SentBlocks.Part part = parts.get(owner);
+            return part.isKept()
+                    ? new ToExecutor.Amendment(attempt.number, part.gave(), part.lacked())
+                    : block(attempt, part.lacked());
+        });
+    }
+
+    private void send(
+            Attempt attempt,
+            List<Peer> owners,
+            List<byte[]> blocks,
+            IntPredicate isKept,
+            IntFunction<ToExecutor> direct) {
         if (!grid.owners().equals(owners)) grid = new Grid(owners);
-        var origin = new ToExecutor.Origin(attempt.number, attempt.stream, attempt.from);
-        split(grid, blocks, _ -> false, owner -> new ToExecutor.Block(origin, blocks.get(owner)), (relay, parcel) -> {
-            Outbox outbox = gathered.computeIfAbsent(relay, _ -> new Outbox());
+        ToExecutor.Origin origin = attempt.origin();
+        split(grid, blocks, isKept, owner -> sendToKeeper(owner, direct.apply(owner)), (relay, parcel) -> {
+            Outbox outbox = outboxOf(relay);
             outbox.parcels.add(new ToExecutor.TaskParcel(origin, parcel));
             outbox.bytes += parcel.bytes();
-            if (outbox.bytes >= largeBytes) send(relay, gathered.remove(relay), ToExecutor.Offer.NONE);
+            if (outbox.bytes < largeBytes) return;
+            gathered.remove(relay);
+            send(relay, outbox, ToExecutor.Offer.NONE);
         });
+    }
+
+    /** A relay's own large block shares a message with its column's parcel. It fills that message, which so leaves at once. */
+    private void sendToKeeper(int owner, ToExecutor message) {
+        Peer keeper = grid.owners().get(owner);
+        keepers.add(keeper);
+        if (message instanceof ToExecutor.Block block
+                && grid.isRelayOf(owner, grid.placeOf(context.self().incarnation()))) {
+            outboxOf(keeper).large.add(block);
+            outboxOf(keeper).bytes += block.records().length;
+        } else {
+            context.send(keeper, TrafficClass.EPOCH, message);
+        }
+    }
+
+    private Outbox outboxOf(Peer relay) {
+        return gathered.computeIfAbsent(relay, _ -> new Outbox());
+    }
+
+    private static ToExecutor.Block block(Attempt attempt, byte[] records) {
+        return new ToExecutor.Block(attempt.origin(), records);
+    }
+
+    private boolean isLarge(byte[] block) {
+        return block.length >= largeBytes;
+    }
+
+    /** Whether that many bytes cost more to make again than to divide among other owners. */
+    boolean areWorthKeeping(long bytes) {
+        return bytes >= largeBytes;
     }
 
     /** Call before any attempt is offered to an epoch. Every relay is told of the offer, so that it need not wait for the opening. */
     void flush(ToExecutor.Offer offer) {
-        followRoutingVersion();
         if (grid.hasSecondHop() && !offer.attempts().isEmpty()) {
             int self = grid.placeOf(context.self().incarnation());
-            for (int column : grid.columnsAfter(self))
-                gathered.computeIfAbsent(grid.owners().get(grid.relay(self, column)), _ -> new Outbox());
+            for (int column : grid.columnsAfter(self)) outboxOf(grid.owners().get(grid.relay(self, column)));
         }
         gathered.forEach((relay, outbox) -> send(relay, outbox, grid.hasSecondHop() ? offer : ToExecutor.Offer.NONE));
         gathered.clear();
@@ -83,7 +167,10 @@ public final class BlockSender {
                 over,
                 blocks,
                 owner -> !heldFor.apply(owner).isEmpty(),
-                owner -> new ToExecutor.Shuffle(epoch, round, blocks.get(owner), heldFor.apply(owner)),
+                owner -> context.send(
+                        over.owners().get(owner),
+                        TrafficClass.EPOCH,
+                        new ToExecutor.Shuffle(epoch, round, blocks.get(owner), heldFor.apply(owner))),
                 (relay, parcel) ->
                         context.send(relay, TrafficClass.EPOCH, new ToExecutor.Shuffles(epoch, round, parcel)));
     }
@@ -91,8 +178,8 @@ public final class BlockSender {
     private void split(
             Grid over,
             List<byte[]> blocks,
-            IntPredicate hasMore,
-            IntFunction<ToExecutor> direct,
+            IntPredicate goesDirect,
+            IntConsumer sendDirect,
             BiConsumer<Peer, Parcel> toRelay) {
         int self = over.placeOf(context.self().incarnation());
         for (int column : over.columnsAfter(self)) {
@@ -100,9 +187,9 @@ public final class BlockSender {
             Parcel parcel = Parcel.empty();
             for (int owner : over.column(column, self)) {
                 byte[] records = blocks.get(owner);
-                if ((records.length >= largeBytes && owner != relay) || hasMore.test(owner)) {
+                if ((isLarge(records) && owner != relay) || goesDirect.test(owner)) {
                     parcel.direct().add(owner);
-                    context.send(over.owners().get(owner), TrafficClass.EPOCH, direct.apply(owner));
+                    sendDirect.accept(owner);
                 } else if (records.length > 0) {
                     parcel.blocks().add(new Parcel.Block(owner, records));
                 }
@@ -112,12 +199,6 @@ public final class BlockSender {
     }
 
     private void send(Peer relay, Outbox outbox, ToExecutor.Offer offer) {
-        context.send(relay, TrafficClass.EPOCH, new ToExecutor.Blocks(outbox.parcels, offer));
-    }
-
-    /** R2: what was routed for an earlier routing version is routed again. */
-    private void followRoutingVersion() {
-        if (routingVersion != context.state().routingVersion()) gathered.clear();
-        routingVersion = context.state().routingVersion();
+        context.send(relay, TrafficClass.EPOCH, new ToExecutor.Blocks(outbox.parcels, offer, outbox.large));
     }
 }

@@ -338,17 +338,18 @@ public final class IngestService {
             gate.follow();
             boolean rewind = routingVersion != state.routingVersion();
             routingVersion = state.routingVersion();
-            if (rewind) reporter.rewind();
-            streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, resends));
+            streams.forEach((id, stream) -> stream.follow(state.stream(id), resends));
             if (jobVersion != state.job().number())
                 streams.values().forEach(stream -> stream.judgeAgain(state.job().catalog()));
             jobVersion = state.job().number();
             if (state.nodes().spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(FENCED));
             // In an outage producers go from node to node. Routing all that they left behind would prolong it.
-            if (rewind)
+            if (rewind) {
                 streams.values().stream()
                         .filter(Backlog::deserted)
                         .forEach(stream -> stream.abandon("the producer hung up"));
+                reporter.rewind();
+            }
             lag.follow();
         }
         gatedTables.follow(full.isEmpty(), state);

@@ -6,6 +6,8 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.shuffle.SentBlocks;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.WatermarkPosition;
 import io.tidetable.core.spi.engine.Workers;
@@ -13,6 +15,7 @@ import io.tidetable.wire.catalog.KafkaFormat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +44,9 @@ final class ReadTasks {
     private long nextNumber;
     private int jobVersion;
 
+    /** The size of the attempts' {@link SentBlocks}. */
+    private long keptBytes;
+
     /** @param ended called after each task */
     ReadTasks(Context context, Programs programs, Runnable ended) {
         this.context = context;
@@ -60,12 +66,7 @@ final class ReadTasks {
         if (!stream.nextIsLarge() && !stream.canSeal(all || turn.overdue)) return;
         stream.abandon(this::isOfOtherFormat, "these records were packed for another version of the job");
         if (!stream.hasUnrouted()) return;
-        RoutingBudget room = rooms.computeIfAbsent(
-                stream.id().freesMemory(state.job().catalog()),
-                _ -> new RoutingBudget(
-                        state.layout().routing().nodes(),
-                        quota.bytes(),
-                        context.tuning().shuffleBytes() / 2));
+        RoutingBudget room = roomOf(stream.id());
         if (stream.nextIsLarge()) {
             // Such a batch may wait through many epochs. So it takes none of the room, and there is one at a time.
             if (started.stream().noneMatch(attempt -> attempt.large && !attempt.over))
@@ -86,6 +87,15 @@ final class ReadTasks {
             start(stream, attempt, claim, routed -> settle(stream, attempt, claim, routed));
         }
         turn.overdue &= stream.hasUnrouted();
+    }
+
+    private RoutingBudget roomOf(StreamId stream) {
+        return rooms.computeIfAbsent(
+                stream.freesMemory(state.job().catalog()),
+                _ -> new RoutingBudget(
+                        state.layout().routing().nodes(),
+                        quota.bytes(),
+                        context.tuning().shuffleBytes() / 2));
     }
 
     /**
@@ -118,7 +128,7 @@ final class ReadTasks {
             running.remove(attempt);
             review.accept(routed);
             if (!attempt.over) {
-                blocks.send(attempt, layout.owners(), routed.blocks());
+                keep(attempt, blocks.send(attempt, layout, routed.blocks()));
                 attempt.sent = attempt.span(routed);
                 attempt.times = routed.times();
                 stream.turn.servedAt = nextNumber;
@@ -126,6 +136,15 @@ final class ReadTasks {
             start(stream, false);
             ended.run();
         });
+    }
+
+    /** A large batch's block is not divided by partitions. */
+    private void keep(Attempt attempt, SentBlocks sent) {
+        if (attempt.large || !ToExecutor.ToKeeper.outlastsRouting(state) || !blocks.areWorthKeeping(sent.bytes()))
+            return;
+        if (keptBytes + sent.bytes() > context.tuning().keptBlockBytes()) return;
+        attempt.blocks = sent;
+        keptBytes += sent.bytes();
     }
 
     private void settle(Backlog stream, Attempt attempt, RoutingBudget.Claim claim, Attempt.Routed routed) {
@@ -166,11 +185,35 @@ final class ReadTasks {
     private void forgetEnded() {
         started.removeIf(attempt -> {
             if (attempt.over && attempt.claim != null) attempt.claim.release();
+            if (attempt.over && attempt.blocks != null) keptBytes -= attempt.blocks.bytes();
             return attempt.over;
         });
     }
 
-    /** Call when all attempts have been voided. The owners may then be others. */
+    /**
+     * R2: call in each new routing version, after the streams have followed the state and before {@link #reconcile}. The owners get
+     * what they lack of the attempts that survive, and the rest of the input is routed again.
+     */
+    void rewind(List<Backlog> streams) {
+        rooms.clear();
+        boolean maySurvive =
+                jobVersion == state.job().number() && state.layout().routable();
+        Map<Attempt, List<SentBlocks.Part>> surviving = new LinkedHashMap<>();
+        for (Backlog stream : streams) stream.rewind(attempt -> maySurvive && survives(attempt, surviving));
+        blocks.reroute(surviving);
+    }
+
+    private boolean survives(Attempt attempt, Map<Attempt, List<SentBlocks.Part>> surviving) {
+        if (attempt.blocks == null) return false;
+        List<SentBlocks.Part> parts =
+                attempt.blocks.reroute(state.layout(), context.ports().engine()::split);
+        long[] heldBytes = parts.stream().mapToLong(SentBlocks.Part::heldBytes).toArray();
+        attempt.claim = roomOf(attempt.stream).claimAll(attempt, heldBytes).orElse(null);
+        if (attempt.claim != null) surviving.put(attempt, parts);
+        return attempt.claim != null;
+    }
+
+    /** Call when all attempts have been voided. */
     void startOver() {
         rooms.clear();
     }

@@ -102,11 +102,11 @@ final class Reporter {
         return quotas;
     }
 
-    /** R2: call before the streams follow a new routing version. */
+    /** R2: call once the streams have followed the state of a new routing version. */
     void rewind() {
-        tasks.startOver();
         tick = null;
         quotas = quotas.afterOutage();
+        tasks.rewind(inTurn());
         if (!clockOwner.equals(state.controller())) controllersClock = new RemoteClock();
         clockOwner = state.controller();
     }

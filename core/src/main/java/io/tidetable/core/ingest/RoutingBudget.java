@@ -2,6 +2,7 @@ package io.tidetable.core.ingest;
 
 import io.tidetable.core.spi.engine.Program;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -142,6 +143,15 @@ final class RoutingBudget {
 
     void setQuota(long bytes) {
         bytesPerOwner = Math.ceilDiv(bytes, held.length());
+    }
+
+    /** Takes room for an attempt that was routed for other owners, if all that each is to hold of it fits. */
+    Optional<Claim> claimAll(Attempt attempt, long[] bytesByOwner) {
+        for (int owner = 0; owner < bytesByOwner.length; owner++)
+            if (held.get(owner) + bytesByOwner[owner] > bytesPerOwner) return Optional.empty();
+        Claim claim = shareOf(List.of(), false).claim(attempt);
+        claim.set(bytesByOwner);
+        return Optional.of(claim);
     }
 
     /** @param heavy whether the stream with those attempts has lately filled the room */

@@ -14,7 +14,7 @@ import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import java.util.List;
 
-/** The messages of an epoch. Each counts only in the routing version of its envelope. */
+/** The messages of an epoch. Each counts only in the routing version of its envelope, unless it is {@link ToKeeper}. */
 public sealed interface ToExecutor extends Message {
     /** What the controller tells all owners in each epoch. */
     sealed interface Order extends ToExecutor, FromController {
@@ -123,17 +123,51 @@ public sealed interface ToExecutor extends Message {
     /** The sender's attempt that made a block, and where in which stream it began. */
     record Origin(long attempt, StreamId stream, long from) {}
 
+    /** About the large blocks of read tasks, which their owners keep through a change of the routing version. */
+    sealed interface ToKeeper extends ToExecutor {
+        /** Whether they do. Owners of an earlier release drop all blocks. */
+        static boolean outlastsRouting(ClusterState state) {
+            return !Format.V9.isAfter(state.format());
+        }
+    }
+
     /** One owner's large part of a read task's output. */
     @Tag(0xd46d)
-    record Block(Origin origin, byte[] records) implements Records {}
+    record Block(Origin origin, byte[] records) implements ToKeeper {}
+
+    /** Comes first in each routing version: the receiver is to drop the sender's blocks, but for those of these attempts. */
+    @Tag(0x3c71)
+    @Since(Format.V9)
+    record KeepOnly(List<Long> attempts) implements ToKeeper {}
+
+    /**
+     * How the receiver's records of an attempt differ from its {@link Block}, in the routing version of the envelope.
+     *
+     * @param gave whether the block has records of partitions that the receiver does not own now
+     * @param gained the records of the partitions that it owns now, and did not own when the block was made
+     */
+    @Tag(0x3c72)
+    @Since(Format.V9)
+    record Amendment(long attempt, boolean gave, byte[] gained) implements ToKeeper {
+        public static Amendment none(long attempt) {
+            return new Amendment(attempt, false, new byte[0]);
+        }
+    }
 
     /** No epoch will take those attempts of the sender's, since a batch of theirs has been refused. */
     @Tag(0x7d01)
     record Withdrawal(List<Long> attempts) implements Records {}
 
-    /** What read tasks made for the receiver's column. */
+    /**
+     * What read tasks made for the receiver's column.
+     *
+     * @param large the receiver's own large blocks, which count as if each had come by itself
+     */
     @Tag(0xb9a6)
-    record Blocks(List<TaskParcel> parcels, Offer offer) implements Records {}
+    record Blocks(
+            List<TaskParcel> parcels,
+            Offer offer,
+            @Since(Format.V9) List<Block> large) implements Records {}
 
     /** The attempts that the sender offers in its answer to that tick. The receiver has been sent their blocks. */
     record Offer(long tick, List<Long> attempts) {

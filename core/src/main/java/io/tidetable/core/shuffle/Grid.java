@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * A relay is an owner, and no epoch ends without every owner. So a late relay needs no way around it: it catches up, or
- * the routing version ends and all blocks are sent again.
+ * the routing version ends and all small blocks are sent again.
  */
 public final class Grid {
     /** Up to this many owners stand in one row, where each is its own relay. A second hop would save them little. */
@@ -55,6 +55,11 @@ public final class Grid {
     public int relay(int sender, int column) {
         int inRow = sender - columnOf(sender) + column;
         return inRow < owners.size() ? inRow : inRow - columns;
+    }
+
+    /** Whether the owner gets that sender's small blocks for its column. */
+    public boolean isRelayOf(int owner, int sender) {
+        return relay(sender, columnOf(owner)) == owner;
     }
 
     /** All columns, starting after the sender's own, so that the senders do not all turn to one receiver at once. */

@@ -91,8 +91,8 @@ public final class RoundInput {
     }
 
     /** Takes what has arrived. Gives a block for each task, once none is still to come. */
-    public Optional<List<byte[]>> take(Staging staging) {
-        return relay(staging) && hearRelays(staging) && takeLarge(staging)
+    public Optional<List<byte[]>> take(Staging staging, LargeBlocks large) {
+        return relay(staging) && hearRelays(staging) && takeLarge(staging, large)
                 ? Optional.of(Arrays.asList(blocks))
                 : Optional.empty();
     }
@@ -158,10 +158,13 @@ public final class RoundInput {
         });
     }
 
-    private boolean takeLarge(Staging staging) {
+    private boolean takeLarge(Staging staging, LargeBlocks large) {
         for (; !awaitedLarge.isEmpty(); awaitedLarge.remove()) {
             int task = awaitedLarge.element();
-            byte[] records = staging.takeDirect(tasks.get(task).key);
+            byte[] records = switch (tasks.get(task).key) {
+                case Staging.OfAttempt(ToExecutor.AttemptId attempt) -> large.recordsOf(attempt);
+                case Staging.OfRound key -> staging.takeDirect(key);
+            };
             if (records == null) return false;
             blocks[task] = records;
         }

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Blocks that have arrived in this routing version, and wait for their round. */
+/** Blocks that have arrived in this routing version, and wait for their round. Read tasks' large ones are in {@link LargeBlocks}. */
 public final class Staging {
     /** Names the blocks that one task made, or that one relay passed on. */
     sealed interface Key {}
@@ -59,7 +59,7 @@ public final class Staging {
 
     private void count(Peer sender, ToExecutor.Records message) {
         switch (message) {
-            case ToExecutor.Block _, ToExecutor.Blocks _, ToExecutor.Withdrawal _, ToExecutor.RelayedEarly _ -> {}
+            case ToExecutor.Blocks _, ToExecutor.Withdrawal _, ToExecutor.RelayedEarly _ -> {}
             case ToExecutor.Shuffle(long epoch, int round, byte[] records, List<Integer> held) -> {
                 count(
                         epoch,
@@ -83,20 +83,13 @@ public final class Staging {
         count(sender, message);
         long from = sender.incarnation();
         switch (message) {
-            case ToExecutor.Block(ToExecutor.Origin origin, byte[] records) ->
-                direct.put(key(from, origin), new Staged<>(origin, records));
             case ToExecutor.Blocks blocks -> {
                 for (ToExecutor.TaskParcel sent : blocks.parcels())
                     toRelay.put(key(from, sent.origin()), new Staged<>(sent.origin(), sent.parcel()));
             }
             case ToExecutor.RelayedEarly early -> relayedEarly.put(new OfTick(from, early.tick()), early);
-            case ToExecutor.Withdrawal(List<Long> attempts) -> {
-                for (long attempt : attempts) {
-                    var key = new OfAttempt(new ToExecutor.AttemptId(from, attempt));
-                    direct.remove(key);
-                    toRelay.remove(key);
-                }
-            }
+            case ToExecutor.Withdrawal(List<Long> attempts) ->
+                attempts.forEach(attempt -> toRelay.remove(new OfAttempt(new ToExecutor.AttemptId(from, attempt))));
             case ToExecutor.Shuffle(long epoch, int round, byte[] records, List<Integer> _) ->
                 direct.put(new OfRound(from, epoch, round), new Staged<>(null, records));
             case ToExecutor.Shuffles(long epoch, int round, Parcel parcel) ->
@@ -138,7 +131,6 @@ public final class Staging {
     /** R1: drops the attempts that can no longer continue their streams. */
     public void dropOvertaken(ClusterState state) {
         shuffled.keySet().removeIf(round -> round.epoch <= state.committed());
-        direct.values().removeIf(staged -> overtaken(staged.origin, state));
         toRelay.values().removeIf(staged -> overtaken(staged.origin, state));
     }
 
@@ -151,7 +143,7 @@ public final class Staging {
         relayedEarly.clear();
     }
 
-    private static boolean overtaken(ToExecutor.@Nullable Origin origin, ClusterState state) {
+    static boolean overtaken(ToExecutor.@Nullable Origin origin, ClusterState state) {
         return origin != null && origin.from() < state.stream(origin.stream()).next();
     }
 

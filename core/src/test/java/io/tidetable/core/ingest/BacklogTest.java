@@ -32,7 +32,8 @@ class BacklogTest {
         backlog.add(batch(31, 34, 100));
         backlog.add(resend);
 
-        backlog.follow(position, true, new Resends());
+        backlog.follow(position, new Resends());
+        backlog.rewind(_ -> false);
 
         assertThat(backlog.unofferedSinceNanos(700)).isEqualTo(100);
         assertThat(backlog.seal(true).arrivalNanos).isEqualTo(100);

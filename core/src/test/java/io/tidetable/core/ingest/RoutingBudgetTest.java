@@ -6,6 +6,7 @@ import io.tidetable.core.metadata.decision.StreamId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,6 +25,19 @@ class RoutingBudgetTest {
 
         assertThat(streams.stream().mapToInt(List::size).sum() * BLOCK_BYTES).isEqualTo(takenBytes);
         assertThat(room.shareOf(List.of(), false).takesTask()).isTrue();
+    }
+
+    @Test
+    void anAttemptSurvivesAChangeOfOwnersOnlyIfEachHasRoomForItsPart() {
+        var attempt = new Attempt(new StreamId(0, "stream"), 0, false, false, 0);
+
+        RoutingBudget.Claim first =
+                room.claimAll(attempt, new long[] {100, 600}).orElseThrow();
+        assertThat(room.claimAll(attempt, new long[] {100, 101})).isEmpty();
+        assertThat(room.claimAll(attempt, new long[] {500, 100})).isPresent();
+
+        first.release();
+        assertThat(room.claimAll(attempt, new long[] {100, 101})).isPresent();
     }
 
     private void routeBlock(List<Attempt> stream) {

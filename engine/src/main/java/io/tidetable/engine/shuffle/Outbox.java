@@ -288,7 +288,7 @@ public final class Outbox {
         }
     }
 
-    private static long pair(int first, int second) {
+    static long pair(int first, int second) {
         return (long) second << 32 | Integer.toUnsignedLong(first);
     }
 }

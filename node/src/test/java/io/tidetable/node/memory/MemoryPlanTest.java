@@ -57,7 +57,12 @@ class MemoryPlanTest {
         long inputAndStandbysLineage = 2 * plan.backlogBytes();
         long routedRoundKeptAndUnsynced = 4 * Tuning.shuffleBytes(plan.epochBytes());
         long pendingAndParked = 2 * plan.pendingUpdateBytes();
-        return inputAndStandbysLineage + routedRoundKeptAndUnsynced + pendingAndParked + plan.kafkaInputBytes();
+        long sentBlocks = Tuning.keptBlockBytes(plan.epochBytes());
+        return inputAndStandbysLineage
+                + routedRoundKeptAndUnsynced
+                + sentBlocks
+                + pendingAndParked
+                + plan.kafkaInputBytes();
     }
 
     private static long ofPorts(MemoryPlan plan) {

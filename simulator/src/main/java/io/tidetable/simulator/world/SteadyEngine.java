@@ -92,6 +92,11 @@ final class SteadyEngine implements Engine {
     }
 
     @Override
+    public List<byte[]> split(byte[] block, Routing routing) {
+        return real.split(block, routing);
+    }
+
+    @Override
     public void read(Lookups batch, long epoch, long timeMillis) {
         real.read(batch, epoch, timeMillis);
     }

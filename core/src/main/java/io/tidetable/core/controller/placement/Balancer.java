@@ -69,7 +69,7 @@ public final class Balancer {
     }
 
     /**
-     * Call just as an epoch has ended. A new term voids the input that has been routed and holds up its partition's log,
+     * Call just as an epoch has ended. A new term voids the tick and holds up its partition's log,
      * which costs least when the next tick is furthest away. What it returns must be proposed at once.
      *
      * @param full the nodes at their memory limit

@@ -13,7 +13,7 @@ import java.util.Set;
 
 /**
  * Ends the moves of ownership that are under way: a transfer target that has become level swaps with the owner. A round of swaps
- * voids all routed input, however few it has. So while epochs are busy, the swaps wait for one another.
+ * delays the next epoch, however few it has. So while epochs are busy, the swaps wait for one another.
  */
 final class Swaps {
     /** They wait for no more than this many intervals from when their targets were named. */

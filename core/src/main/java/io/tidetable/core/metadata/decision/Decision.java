@@ -16,7 +16,7 @@ import java.util.List;
 
 /** One change to the {@code ClusterState}. */
 public sealed interface Decision {
-    /** R2, R3: a decision that raises the routing version, which voids routed input and any open epoch. */
+    /** R2, R3: a decision that raises the routing version, which voids any open epoch, and input until it is sent to the new owners. */
     sealed interface Disruptive extends Decision {}
 
     @Tag(0xa762)

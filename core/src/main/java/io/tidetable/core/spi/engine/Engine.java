@@ -50,6 +50,12 @@ public interface Engine {
     Rows create(int partition);
 
     /**
+     * Divides one of a read task's blocks into a block for each node of another routing. Blocks of one task that have no
+     * partition in common make a block again when they are put one after another. Any thread.
+     */
+    List<byte[]> split(byte[] block, Routing routing);
+
+    /**
      * Answers the directed reads of a batch as {@link Rows#read} would, which costs far less than one by one. It leaves
      * those whose epoch has gone, or whose row is cold or does not fit. Any thread.
      */
