@@ -227,8 +227,9 @@ public final class InputAdmission {
                 state.layout().owners().size());
     }
 
-    public void interrupted() {
-        if (!hadNoInput()) sizer.interrupted();
+    /** @param lostEpoch whether an epoch has been aborted */
+    public void interrupted(boolean lostEpoch) {
+        if (!hadNoInput()) sizer.interrupted(lostEpoch);
     }
 
     /** Whether the last epoch to open kept some input waiting. */
