@@ -130,7 +130,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Stock clients' reads, by the batch](lists-of-reads.md). Stock clients' reads go to each owner as one list.
 - [Rounds that begin together](rounds-together.md). Where a Redis read waited once epochs were revealed at one moment.
 - [What a request costs, and what is left to cut](cheap-requests.md). Requests cost a tenth less, and long pipelines take turns.
-- [Stretched commit groups](stretched-commit-groups.md). Where appends are slow, an update takes a third to a half fewer packets.
+- [Stretched commit groups](stretched-commit-groups.md). Where appends are slow, an update takes half the packets.
 - [Reads and updates on full cores](requests-on-full-cores.md). The kernel is at its floor, and io_uring gains nothing.
 - [A machine with slow wake-ups](slow-wake-ups.md). A machine on which the same build cost half as much again.
 - [The slowest updates](slow-updates.md). What the slowest updates wait for.

@@ -32,12 +32,12 @@ The simulator ran 68 nodes with 50,000 updates a second, and charged 75 µs for 
 
 | delay each way | packets an update: before, after | the median machine's time on packets | ms from tick to commit |
 | --- | --- | --- | --- |
-| 7 ms | 3.48, **2.42** | 34%, 22% | 133, 130 |
+| 7 ms | 3.48, **1.76** | 34%, 15% | 133, 131 |
 | 10 ms | 3.55, **1.76** | 35%, 15% | 177, 175 |
 
 **The cost,** by arithmetic, is 3 or 9 ms on the mean of an update that mostly takes over 12 or 18 ms anyway.
 
-**The first limits, 12 and 18 ms, were too high.** With them one run on that fleet sent 1,570 packets with data to servers, against 1,885, and part of that came from its fewer epochs. Its busy cores and its update median were unchanged. So most appends there take less than 12 ms.
+**The first limits, 12 and 18 ms, were too high.** With them one run on that fleet sent 1,570 packets with data to servers, against 1,885, and part of that came from its fewer epochs. Its busy cores and its update median were unchanged. So most appends there take less than 12 ms. In the simulator those limits gave 2.42 packets at 7 ms.
 That run also had more stale reads, 93% against 70%. It had other changes too, and its controller stalled and was replaced in the measured time.
 
 ## Options
@@ -48,3 +48,4 @@ That run also had more stale reads, 93% against 70%. It had other changes too, a
 | The median of the appends' times | An update waits for the slowest of three, so the median append understates it. |
 | The time of the slowest of three | One slow follower would then slow the partitions that it has no part in. |
 | A longer `update-linger` in large clusters | Quick machines would pay for it too, and miss the limit. |
+| A client sets `TCP_QUICKACK` off before each send, so that it acknowledges fewer answers alone | With 46 requests a second on each of 40 connections, bare acknowledgements fell from 0.38 a request to 0.30. That is about 2% of the fleet's packets, for a system call with each request. |
