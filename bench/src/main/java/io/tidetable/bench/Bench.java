@@ -84,7 +84,9 @@ public final class Bench {
                 String token = tokenAfterLoading(client);
                 run = new Run(workload, share.index(), startMillis, client.map(), RunClock.startingIn(LEAD_TIME));
                 stage = new Stage(run, client, progress);
-                List<Script> scripts = List.of(script, cluster, new LiveFigures(run, progress));
+                List<Script> scripts = new ArrayList<>(List.of(script, new LiveFigures(run, progress)));
+                // Only share 0 reports, and the same questions from all shares at once can stall small nodes.
+                if (share.index() == 0) scripts.add(cluster);
                 own = driver.drive(
                         run,
                         token,
