@@ -34,7 +34,7 @@ final class Answers {
     private static final int MIN_PAGE_ENTRIES = 4;
     private static final int MAX_PAGE_ENTRIES = 1 << PLACE_BITS;
 
-    /** A page spans at most this part of its ids' life, and has room for this part of its queue. Both bound the memory that is wasted. */
+    /** A page spans at most this part of its ids' life, and has room for at most this part of its queue. Both bound the waste. */
     private static final int PAGE_DIVISOR = 8;
 
     /** The pages of ids whose lives differ by less than a factor of two, oldest first. So a long life keeps no short one from ending. */
@@ -74,8 +74,11 @@ final class Answers {
         long life = expiresAt(source, at) - source[at + STAMP];
         Queue queue = queueFor(life);
         AnswerPage page = queue.pages.peekLast();
-        if (page == null || page.count == page.capacity || source[at + STAMP] > page.firstStamp + life / PAGE_DIVISOR)
-            page = open(queue);
+        long span = 1 + life / PAGE_DIVISOR;
+        long age = page == null ? 0 : source[at + STAMP] - page.firstStamp;
+        // The next page has room for a span's ids, if they go on coming as they did since the last began.
+        if (page == null || page.count == page.capacity || age >= span)
+            page = open(queue, page == null ? 0 : page.count * span / Math.max(1, age));
         int address = page.number << PLACE_BITS | page.count;
         page.add(source, at);
         queue.count++;
@@ -154,15 +157,15 @@ final class Answers {
         return queues.getLast();
     }
 
-    private AnswerPage open(Queue queue) {
+    private AnswerPage open(Queue queue, long likelyCount) {
         if (2 * ++pageCount > numbered.length) {
             numbered = new AnswerPage[2 * numbered.length];
             pages().forEach(this::enter);
         }
         do lastNumber = lastNumber % MAX_PAGE_NUMBER + 1;
         while (numbered[lastNumber & (numbered.length - 1)] != null);
-        var page = new AnswerPage(
-                memory, lastNumber, Math.clamp(queue.count / PAGE_DIVISOR, MIN_PAGE_ENTRIES, MAX_PAGE_ENTRIES));
+        long room = Math.min(likelyCount, queue.count / PAGE_DIVISOR);
+        var page = new AnswerPage(memory, lastNumber, Math.clamp(room, MIN_PAGE_ENTRIES, MAX_PAGE_ENTRIES));
         enter(page);
         queue.pages.add(page);
         pageBytes += (long) page.capacity * AnswerPage.ENTRY_BYTES;

@@ -63,6 +63,18 @@ class AnswersTest {
     }
 
     @Test
+    void pagesAreAsFullWhenOnlyEveryOtherEpochCounts() {
+        var random = new SplittableRandom(1);
+        long id = 0;
+        for (long epoch = 1; epoch <= 6 * LIFE; epoch++) {
+            for (int left = random.nextInt(7); left > 0; left--) add(id++, epoch, LIFE);
+            expire(epoch - LIFE);
+        }
+
+        assertThat(answers.bytes()).isLessThan(90 * id / 3);
+    }
+
+    @Test
     void aNewIdLeadsToHardlyAnyAddressHoweverManyThereAre() {
         var index = new AnswerIndex(memory, _ -> true);
         for (int id = 1; id <= 1_000_000; id++) index.add(Fingerprints.of(7, id), id);
