@@ -36,6 +36,25 @@ Dropping the oldest fingerprints adds 400 ns to both. An answer takes 72 to 86 b
 
 The second look-up stays, for keys that releases without accounts in their ids logged. The review proposed to delete it once those keys have expired. But a backup can bring them back at any time, and nothing stored tells them apart. It is now one probe, whose cache miss overlaps with the others.
 
+## On a cluster
+
+Five nodes on four cores took 50,000 adds a second to 200,000 rows, with 4,096 partitions and a `key-lifetime` of 40 s, so that keys expired throughout. Each build had the cores to itself, and took keyed and plain updates in turn, for 8 s each.
+
+| cores in use | with keys | without | the keys' cost |
+| --- | --- | --- | --- |
+| before | 2.90, 2.89, 2.86 | 2.37, 2.61, 2.58 | 0.53, 0.28, 0.28 |
+| after | 2.69, 2.74, 2.75 | 2.45, 2.56, 2.58 | 0.24, 0.18, 0.17 |
+
+So a key adds about 4 µs over its owner and standby, or 8% of an update. At 15,000 a second on crowded cores, the two builds could not be told apart. The profile is flat: the largest entry is the index's cache miss, at 1% of a node.
+
+One longer run had `bench --load viral --keyed-updates` with one video throughout, on the same four cores, with the load on two more. It sent 50,000 updates a second, and twice that for four minutes, so the video's partition reached 12 million keys. Its owner was then killed.
+
+- All of 921,318 sampled reads and 600,000 rows were right, and no update failed.
+- Nothing grew with the keys. Before the death, 0.6% of the reads were stale, in six seconds.
+- It does not show the service levels. The generator was short of cores, and sent its slowest 1% over 50 ms late.
+- The death made reads stale for 7 s. The standby took over with its keys, but the replay debt that it inherited reached the budget for lineage, so input waited. A base of that partition has a gigabyte, and the debt that it is to cover does not raise its pace.
+- Answers took 135 bytes each, and not 80. A page had room for an eighth of its queue, but was closed after an eighth of the life in epoch *numbers*, of which only every other one counts under load. Pages are now sized by the rate at which the last one filled.
+
 ## Memory
 
 | option | why not, or why |
