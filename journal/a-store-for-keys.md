@@ -47,10 +47,10 @@ Five nodes on four cores took 50,000 adds a second to 200,000 rows, with 4,096 p
 
 So a key adds about 4 µs over its owner and standby, or 8% of an update. At 15,000 a second on crowded cores, the two builds could not be told apart. The profile is flat: the largest entry is the index's cache miss, at 1% of a node.
 
-One longer run had `bench --load viral --keyed-updates` with one video throughout, on the same four cores, with the load on two more. It sent 50,000 updates a second, and twice that for four minutes, so the video's partition reached 12 million keys. Its owner was then killed.
+One longer run had `bench --load viral --keyed-updates` with one video throughout, on the same four cores, with the load on two more. It sent 50,000 updates a second, and twice that for four minutes, so the video's partition reached 11 million keys. Its owner was then killed.
 
 - All of 921,318 sampled reads and 600,000 rows were right, and no update failed.
-- Nothing grew with the keys. Before the death, 0.6% of the reads were stale, in six seconds.
+- Nothing grew with the keys. Before the death, 0.4% of the reads were stale, in short spells from the first second on.
 - It does not show the service levels. The generator was short of cores, and sent its slowest 1% over 50 ms late.
 - The death made reads stale for 7 s. The standby took over with its keys, but the replay debt that it inherited reached the budget for lineage, so input waited. A base of that partition has a gigabyte, and the debt that it is to cover does not raise its pace.
 - Answers took 135 bytes each, and not 80. A page had room for an eighth of its queue, but was closed after an eighth of the life in epoch *numbers*, of which only every other one counts under load. Pages are now sized by the rate at which the last one filled.

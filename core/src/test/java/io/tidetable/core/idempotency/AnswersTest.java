@@ -58,7 +58,7 @@ class AnswersTest {
                 for (int i = 0; i < perEpoch; i++) add(id++, epoch, LIFE);
                 expire(epoch);
             }
-            assertThat(answers.bytes()).isLessThan((perEpoch == 500 ? 90 : 180) * perEpoch * LIFE);
+            assertThat(answers.bytes()).isLessThan((perEpoch == 500 ? 90L : 180L) * perEpoch * LIFE);
         }
     }
 
