@@ -67,7 +67,9 @@ final class OutdatedBatches {
                     && !namesFormer(packing, renamed, field))
                 return Optional.of("field '%s' is missing: a deploy has added it, and every event must give it"
                         .formatted(fields.get(field).name()));
-        List<Rename> unchecked = Rename.replaced(names, fields).stream()
+        List<Rename> replaced = Rename.replaced(names, fields);
+        if (replaced.isEmpty()) return Optional.empty();
+        List<Rename> unchecked = replaced.stream()
                 .filter(pair -> !packing.rulesOut(pair.packed(), catalog.firstWidth(source.name()))
                         && !namesFormer(packing, renamed, pair.successor()))
                 .toList();
