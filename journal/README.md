@@ -103,6 +103,7 @@ Each page records one decision or check: the problem, the options with their num
 - [What limits the load on eight cores](what-limits-the-load.md). No regression was found, and the warm-up is a cause of its own.
 - [Records off the heap, and memory without checks](record-layout.md). Records lie off the heap, and loops over fields are unrolled.
 - [The cost of an event](cost-of-an-event.md). An event costs about three times a bare kernel of the job.
+- [The fixed cost of an epoch](cost-of-an-epoch.md). It is spread over twenty steps, so groups of partitions were not built.
 - [What is left in the engine](engine-plateau.md). A further pass gained only 3%.
 - [Prefetching, and what is left of an event's cost](prefetching.md). Plain loads warm the cache. Prefetch instructions were faster, and are not used.
 - [Standbys that fold in place](standbys-in-place.md). A standby that is short of time keeps no old versions.

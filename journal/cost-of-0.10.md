@@ -36,7 +36,7 @@ The seeds were 36414132600574, 150684162425711, 85776335726261, 220136435110696,
 
 - The medians of cores, update p99 and tick to commit are 2 to 3% higher in the new build, and all lie inside the old build's range. The old build's own cores varied by 13%.
 - The medians of heap allocated, packets, wake-ups and resident memory differ by under 1%.
-- **Every new run wrote more to disk than every old run.** We do not know why. The new `ballast` file, which grows to a sixteenth of the store, is a possible cause that we did not test.
+- **Every new run wrote more to disk than every old run.** We do not know why. The new `ballast` file, which grows to a sixteenth of the store, is a possible cause that we did not test. [It is no longer written.](cost-of-an-epoch.md#the-5-more-on-disk)
 - None of the new build's 182 answers to `status` had `input_held`. In all six runs the logs had one controller, and no fence, handover, removal, warning or error. No epoch was aborted.
 - In every run, `status` showed `stale` one to three times in the cluster's first 41 s, before the measured seconds. **Runs 2 and 4, both new, also showed `overdue_epoch` once in that time,** and no old run did. So few samples cannot tell whether that is a real difference.
 
