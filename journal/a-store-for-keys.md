@@ -55,6 +55,9 @@ One longer run had `bench --load viral --keyed-updates` with one video throughou
 - The death made reads stale for 7 s. The standby took over with its keys, but the replay debt that it inherited reached the budget for lineage, so input waited. A base of that partition has a gigabyte, and the debt that it is to cover does not raise its pace.
 - Answers took 135 bytes each, and not 80. A page had room for an eighth of its queue, but was closed after an eighth of the life in epoch *numbers*, of which only every other one counts under load. Pages are now sized by the rate at which the last one filled.
 
+A second, shorter run had those pages, and [a patch](../experiments/key-timing/covered-debt.patch) that counts the covered debt. With a `key-lifetime` of 280 s, the answers stopped growing at 1,140 MB on the video's owner, for about 9 million of its keys. That owner's debt stayed at 10 to 14 s, where it had climbed to 20. Its death cost 3.7 s' worth of stale reads, against 6.4, and all answers were right.
+The patch is not merged. It changes the pace of every checkpoint, and one run each, with different loads, does not show what that costs elsewhere.
+
 ## Memory
 
 | option | why not, or why |
@@ -100,6 +103,7 @@ So they follow the rule for old keys: they are taken while the partition has for
 
 ## What is left
 
+- Nobody has run the viral load with keys for 30 minutes, or on cores enough to judge the service levels. The death of its owner still makes reads stale for seconds.
 - An erasure reads all keys of its row's partition in one task of the protocol thread, as it did before.
 - A backup that reads a large partition's fingerprints during an erasure can miss a key's mark, as a base could. The backup still has that row.
 - A restore's keys are not held back by the budget, since a restore that fails is worse.
