@@ -22,7 +22,7 @@ Four checks of 15 to 25 minutes found eleven bugs. Seven were new, and four show
 | returning idleness | A watermark froze after a restore. | Fixed in another way. |
 | replaced fields | A valid record became a letter. | Fixed. |
 | optional fields | A second kind of record became letters. | It now takes 30 arrivals of the field. |
-| added sources | [A running join does the same](bugs/time-added-join-folded-out-of-order.md). | Open. |
+| added sources | [A running join does the same](bugs/time-added-join-folded-out-of-order.md). | Fixed later. |
 | reads of a window | Finalizing failed each record of a running stage. | Fixed. |
 | votes at SIGTERM | Three voters exited with 0 and ended the quorum. | They now exit with 1. Free nodes still do not take their votes. |
 | pipelined posts | [Two streams make all reads stale](bugs/http-two-stream-pipeline-makes-all-stale.md). | Fixed. |

@@ -1,15 +1,18 @@
-# time-added-join-folded-out-of-order (open)
+# A running join that a deploy added to a table was folded behind its rows
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/time-added-join-folded-out-of-order) shows it.
+Found by an independent check of [the fix for added sources](time-added-source-folded-out-of-order.md).
 
-**Kind:** silent wrong order, for good. The fix of time-added-source-folded-out-of-order does not reach it.
+**Shows:** a deploy sends the records of a running join to a running table in event time. A row got 12:00, 12:05, and then the join's 12:00, with no dead letter. A record that waited in an earlier stage at the deploy did the same.
 
-**Promise:** event-time.md, "Each row gets its records and timers in time order, also from several stages".
+**Cause:** a table's time is held back by its feeders: by what they still owe, and by a join's distance. A new feeder that has run sets that time back. Moving a clock does not help, since the records are already under way.
 
-**Trigger:** a deploy sends the records of a running join to a running table in event time. The row gets 12:00, 12:05, and then the join's 12:00, with no letter. In `run-waiting` the added source's record waits in an earlier stage at the deploy, and its 12:01 is folded after 12:05. Each control has the stage from the start.
+| option | verdict |
+| --- | --- |
+| Keep the table's time at the deploy as a floor, and make dead letters of older records. | That time depends on the debts of all nodes, and only rows outlast an epoch, so it needs a new field. Every left record of the join's last distance would become a letter, and resending those gives the same wrong order. |
+| **Refuse the deploy, and name `--drop order:TABLE`.** | Chosen. No order of those records is right, so the operator decides before any is folded. A new table takes them in order. |
 
-**Seen:** 2 of 2 each. Both controls passed.
+**Fix:** each deploy records the feeders of each table beside its clocks. `DutyChange` refuses a deploy or rollback after which a table that has run has a further feeder that has run too. It counts feeders behind other stages as well. A new table or a new feeder needs no flag. The fix takes effect when the upgrade is finalized.
 
-**Cause (read):** `AddedClocks` moves only sources' clocks. A table's time is also held back by earlier stages' debts and a join's distance (engine/task/Watermarks.java:193), so a new feeder sets it back, with or without a new clock.
+**Cost:** it also refuses when nothing happens to be under way, and when the fold only adds up. The controller cannot see either.
 
-**Fix:** when a table gains a feeder, keep the time that it had reached as a floor for `lateBefore` of the new stage, so that older records become letters. Or refuse such a deploy without a flag.
+**Test:** `AddedFeederTest`, and [the scripts](../../bugs/replaced/time-added-join-folded-out-of-order).

@@ -16,6 +16,6 @@ Found by a model that wrote jobs from the manual.
 
 **Cost:** the source's watermark moves for all its tables. If it had been far behind and fed a table of its own, its events of that gap are refused, or become dead letters. The fix takes effect when the upgrade is finalized.
 
-**Still open:** a running join whose records a deploy sends to a running table brings no new clock, but sets the table's time back by the join's distance. An independent check found that.
+**Left over:** [a running join](time-added-join-folded-out-of-order.md) whose records a deploy sends to a running table brings no new clock, but sets the table's time back by the join's distance. An independent check found that.
 
 **Test:** `AddedSourceTest`.

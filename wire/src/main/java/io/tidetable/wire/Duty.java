@@ -55,7 +55,12 @@ public record Duty(Kind kind, String name) {
         @Since(Format.V8)
         EXISTING(
                 false,
-                "flow '%s' would give all existing rows to a table that is not new, which counts them twice unless you have emptied it");
+                "flow '%s' would give all existing rows to a table that is not new, which counts them twice unless you have emptied it"),
+        /** The time order of a running table that gains a running join, or an earlier table in event time, as a feeder. No catalog lists it. */
+        @Since(Format.V9)
+        ORDER(
+                false,
+                "table '%s' would get the records that are under way in a running join or an earlier stage in event time, and would fold them after newer ones (a new table would not)");
 
         private final boolean onlyWithBacklog;
         private final String loss;

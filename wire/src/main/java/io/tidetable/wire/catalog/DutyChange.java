@@ -7,6 +7,7 @@ import io.tidetable.wire.names.WindowField;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -62,7 +63,7 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                 named);
     }
 
-    /** Also counts the windows and histories of both jobs, and each new flow of existing rows into a table that is not new. */
+    /** Also counts the windows and histories of both jobs, each new flow of existing rows into a table that is not new, and the order of each table that gains a running feeder. */
     public DutyChange withDerived(Catalog before, Catalog after) {
         Stream<Duty> repeats = after.derivations()
                 .walksSince(before.derivations())
@@ -72,13 +73,29 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                                 TableKind.of(table) instanceof TableKind.Declared && before.tableIndex(table) >= 0))
                 .map(fill -> new Duty(Duty.Kind.EXISTING, fill.table() + "." + fill.name()));
         return new DutyChange(
-                Stream.of(running.stream(), windows(before), histories(before), repeats)
+                Stream.of(running.stream(), windows(before), histories(before), repeats, brokenOrders(before, after))
                         .flatMap(each -> each)
                         .toList(),
                 Stream.of(next.stream(), windows(after), histories(after))
                         .flatMap(each -> each)
                         .toList(),
                 named);
+    }
+
+    /** A feeder that has run may hold records which are older than the time that the table has reached. A new one holds none. */
+    private static Stream<Duty> brokenOrders(Catalog before, Catalog after) {
+        Set<String> running = before.declarations().awaitedClocks().keySet();
+        return after.declarations().awaitedClocks().keySet().stream()
+                .filter(running::contains)
+                .filter(table -> feedersOf(table, after)
+                        .filter(running::contains)
+                        .anyMatch(feeder -> feedersOf(table, before).noneMatch(feeder::equals)))
+                .map(table -> new Duty(Duty.Kind.ORDER, table));
+    }
+
+    private static Stream<String> feedersOf(String table, Catalog catalog) {
+        return catalog.declarations().awaitedClocks().getOrDefault(table, List.of()).stream()
+                .flatMap(clock -> clock.feeders().stream());
     }
 
     private static Stream<Duty> histories(Catalog catalog) {
