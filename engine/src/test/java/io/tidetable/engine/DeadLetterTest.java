@@ -514,7 +514,8 @@ class DeadLetterTest {
                                 (String) letter.getValue().get(1),
                                 sourceOf(letter.getValue(), rig),
                                 ((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1),
-                                outOfOrder))
+                                outOfOrder,
+                                false))
                         .toArray(byte[][]::new));
     }
 

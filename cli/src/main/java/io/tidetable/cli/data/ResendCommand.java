@@ -21,6 +21,7 @@ import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.frame.Resent;
 import io.tidetable.wire.upgrade.ReleasedBatch;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,7 +61,7 @@ public final class ResendCommand extends OneJobCommand {
      * @param letters all up to {@code throughMillis}, in the order of their events
      * @param newestMillis the time of the snapshot's newest letter
      * @param outdated the letters that only say that a firing was sent too late
-     * @param doubtful the firings that have come back because they need {@code --out-of-order}
+     * @param doubtful the firings and records that have come back because they need {@code --out-of-order}
      */
     private record Pending(
             List<DeadLetter> letters,
@@ -83,7 +84,7 @@ public final class ResendCommand extends OneJobCommand {
     @Option(
             names = "--out-of-order",
             description =
-                    "Also send letters that may undo something newer, such as a table's changes or undecoded Kafka records, which then come after their keys' later ones.")
+                    "Also send letters that may undo something newer, such as an event that would overwrite a field, a table's changes or undecoded Kafka records, which then come after their keys' later ones.")
     private boolean outOfOrder;
 
     @Option(
@@ -151,9 +152,8 @@ public final class ResendCommand extends OneJobCommand {
         List<DeadLetter> returned = left.doubtful.stream()
                 .filter(letter -> letter.timeMillis() > lastMillis)
                 .toList();
-        for (List<DeadLetter> firings : byOrigin(returned))
-            remark("kept " + describe(firings) + ": "
-                    + LetterOrder.doubtOfFirings(firings.getFirst().stage()));
+        for (List<DeadLetter> letters : byOrigin(returned))
+            remark("kept " + describe(letters) + ": " + LetterOrder.whyReturned(letters.getFirst()));
         resent = Math.max(0, resent - returned.size());
         int kept = left.letters.size() + returned.size();
         String summary = "sent " + resent + " dead letters again";
@@ -184,7 +184,7 @@ public final class ResendCommand extends OneJobCommand {
             List<DeadLetter> outdated = new ArrayList<>();
             List<DeadLetter> doubtful = new ArrayList<>();
             DeadLetter.scan(snapshot, stage, letter -> {
-                if (letter.cause().equals(Resent.DOUBTFUL_FIRING)) doubtful.add(letter);
+                if (LetterOrder.hasReturned(letter)) doubtful.add(letter);
                 if (letter.cause().equals(Resent.OUTDATED_FIRING)) outdated.add(letter);
                 else oldest.offer(letter);
             });
@@ -209,8 +209,10 @@ public final class ResendCommand extends OneJobCommand {
 
         var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE), BatchKind.RESENT_LETTERS);
         ResendStream stream = pending.stream;
+        boolean foreign = pending.marks.hasForeignLetters()
+                && RevisedRules.holdIn(client.map().catalog());
         for (var letters = due.iterator(); letters.hasNext(); ) {
-            pack(client, letters.next()).ifPresent(event -> batch.addPacked(event, 0, event.length));
+            pack(client, letters.next(), foreign).ifPresent(event -> batch.addPacked(event, 0, event.length));
             boolean full = batch.sizeBytes() >= BATCH_BYTES || batch.count() == BATCH_LETTERS;
             if (batch.count() == 0 || (!full && letters.hasNext())) continue;
             if (!stream.send(client, batch)) return false;
@@ -224,15 +226,15 @@ public final class ResendCommand extends OneJobCommand {
         return !letter.taker().isEmpty() && !letter.stage().equals(SinkState.STAGE);
     }
 
-    private Optional<byte[]> pack(Tidetable client, DeadLetter letter) {
+    private Optional<byte[]> pack(Tidetable client, DeadLetter letter, boolean foreign) {
         byte[] key = letter.identity().array();
         if (!letter.undecoded()) {
             ReleasedBatch.Letter held = letter.held();
-            return Optional.of(Resent.entryOf(key, held.stage(), letter.taker(), held.record(), outOfOrder));
+            return Optional.of(Resent.entryOf(key, held.stage(), letter.taker(), held.record(), outOfOrder, foreign));
         }
         // Its partition has been read on since, so the record would come after its key's later ones.
         if (!outOfOrder) return Optional.empty();
-        var resent = new Resent(key, letter.stage(), letter.taker(), BatchKind.KAFKA_RECORDS);
+        var resent = new Resent(key, letter.stage(), letter.taker(), BatchKind.KAFKA_RECORDS, true, foreign);
         return decoder(client, letter).map(decoder -> {
             decoder.batch().clear();
             decoder.addAgain(letter.record());

@@ -3,7 +3,9 @@ package io.tidetable.engine.deadletter;
 import io.tidetable.engine.definition.Catalogs;
 import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.ResentFold;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.tuple.Slots;
@@ -76,11 +78,32 @@ public final class DeadLetters {
         long version = letter.number(time);
         if (version == KEY_VERSION) key += "-" + task.timeMillis;
         if (version == MARKED_KEY_VERSION) key += "-" + task.timeMillis + FailureMark.LETTER_SUFFIX;
+        if (version < 0) key += "-" + task.timeMillis + "-" + ~version;
         letter.setNumber(time, task.timeMillis);
         return key.getBytes(StandardCharsets.UTF_8);
     }
 
+    /**
+     * Has the last letter's key name the epoch of its record's first failure, so that failing again does not make the record look newer.
+     * The complement of that epoch stands for the key's version.
+     */
+    public Slots again(ResentFold.Origin origin) {
+        letter.setNumber(letter.shape().slot(Catalogs.TIME), ~origin.failedEpoch());
+        return letter;
+    }
+
     public Slots of(Plan.Stage stage, Slots record, Throwable cause) {
+        if (stage.isTwin()) {
+            int slot = stage.input().slot(ResentFold.RECORD);
+            of(
+                    describe(cause),
+                    stage.name(),
+                    stage.retrySource(),
+                    Memory.read(record.address(slot), record.length(slot)),
+                    0,
+                    record.length(slot));
+            return again(ResentFold.Origin.of(record));
+        }
         packed.truncate(0);
         record.encode(packed);
         of(describe(cause), stage.name(), stage.retrySource(), packed.toArray(), 0, packed.size());

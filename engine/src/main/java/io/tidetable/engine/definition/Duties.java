@@ -27,7 +27,7 @@ public final class Duties {
     }
 
     /** A timer's stage does not count: a table that has only such a stage left gets no events. */
-    private static boolean isWriter(DeclaredStage stage, Definition job) {
+    static boolean isWriter(DeclaredStage stage, Definition job) {
         DeclaredTable table = stage.table();
         boolean builtInTable = job.timing.timers.stream().anyMatch(timer -> timer.builtIn && timer.table == table);
         return table.folds.contains(stage.name()) && !stage.input().kind.equals(DeclaredTimer.KIND) && !builtInTable;

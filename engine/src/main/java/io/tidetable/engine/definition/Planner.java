@@ -1,7 +1,9 @@
 package io.tidetable.engine.definition;
 
 import io.tidetable.api.KeyedFlow;
+import io.tidetable.engine.plan.LookUpFold;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.ResentFold;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
@@ -19,9 +21,12 @@ import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Turns a job's definition, and the catalog that it was given, into a {@link Plan}. */
 public final class Planner {
@@ -155,6 +160,7 @@ public final class Planner {
         for (Timing.Retry retry : timing.retries()) takeFailedFirings(retry, stages, inlets);
         for (int table = 0; table < tables.size(); table++)
             if (TableKind.isAbandoned(catalog.tables().get(table).name())) stages.add(clearing(stages.size(), table));
+        if (revised) addTwins(stages);
         List<WindowedTable> windowed = WindowedTable.all(
                 catalog,
                 job.timing.windows.stream()
@@ -174,6 +180,19 @@ public final class Planner {
                 watches,
                 timing,
                 windowed);
+    }
+
+    /** A look-up overwrites nothing itself, but must pass a resent record's origin on. */
+    private void addTwins(List<Plan.Stage> stages) {
+        Set<String> jobsOwn = job.stages.stream()
+                .filter(stage -> Duties.isWriter(stage, job) || stage.fold() instanceof LookUpFold)
+                .map(DeclaredStage::name)
+                .collect(Collectors.toCollection(HashSet::new));
+        for (DeclaredWindow window : job.timing.windows)
+            jobsOwn.remove(job.stages.get(window.showing).name());
+        for (Plan.Stage stage : List.copyOf(stages))
+            if (stage.fold() != null && jobsOwn.contains(stage.name()))
+                stages.add(ResentFold.twinOf(stage, stages.size()));
     }
 
     private void reviseWindows(List<Plan.Stage> stages, List<Watch> watches) {

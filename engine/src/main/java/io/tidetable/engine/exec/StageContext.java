@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.Context;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Tuple;
+import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.engine.definition.EventTimeBuffer;
 import io.tidetable.engine.flow.Pipe;
 import io.tidetable.engine.flow.RecordFailedError;
@@ -11,13 +12,17 @@ import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.join.JoinFolds;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.ResentFold;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.task.TaskTimers;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +38,14 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     private long timeMillis;
     private boolean replaying;
     private @Nullable TaskTimers timers;
+    private @Nullable Map<TaskState.RowName, Long> writtenBeforeResend;
     private long seed;
     private @Nullable Throwable failure;
     private @Nullable Slots spare;
 
     StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle, Sums sums, HeapBudget heap) {
         super(new Slots(stage.emits(), sums), stage.then(), plan, shuffle);
-        this.fold = stage.fold();
+        this.fold = stage.fold() instanceof ResentFold(Plan.Stage own) ? new ResentRecords(own, shuffle) : stage.fold();
         this.key = stage.key();
         this.shuffle = shuffle;
         this.sums = sums;
@@ -51,6 +57,7 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         timeMillis = task.timeMillis;
         replaying = task.replaying;
         timers = task.timers;
+        if (fold instanceof ResentRecords) writtenBeforeResend = replaying ? null : task.writtenBeforeResend();
         return this;
     }
 
@@ -76,6 +83,29 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         if (thrown == null) return overflow;
         failure = null;
         return thrown;
+    }
+
+    /** As {@link TaskState#writtenBeforeResend}, in a live epoch of a twin stage. */
+    Optional<Map<TaskState.RowName, Long>> writtenBeforeResend() {
+        return Optional.ofNullable(writtenBeforeResend);
+    }
+
+    /** Inside an attempt that has yet to write: runs that work on the open row, to no effect. */
+    <T> T trial(RowEditor row, Supplier<T> work) {
+        byte[] name = row.key();
+        long firstSeed = seed;
+        Origins.Treatment usual = shuffle.treatment;
+        shuffle.treatment = Origins.Treatment.MUTE;
+        try {
+            return work.get();
+        } finally {
+            shuffle.treatment = usual;
+            seed = firstSeed;
+            failure = null;
+            sums.takeOverflow();
+            row.rollBack();
+            row.open(name);
+        }
     }
 
     @Override

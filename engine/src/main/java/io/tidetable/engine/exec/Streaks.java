@@ -18,8 +18,9 @@ final class Streaks {
         allowed = new boolean[plan.stages().size()];
         for (Plan.Stage stage : plan.stages()) {
             // A paging fold commits other rows too, and a timer's fold asks whether this very record has written its
-            // row.
-            allowed[stage.id()] = !(stage.fold() instanceof EventTimeBuffer.PagingFold)
+            // row. A twin rolls its row back after a trial.
+            allowed[stage.id()] = !stage.isTwin()
+                    && !(stage.fold() instanceof EventTimeBuffer.PagingFold)
                     && plan.timing().timers().stream().noneMatch(timer -> timer.table() == stage.table());
         }
     }

@@ -11,6 +11,7 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.StackRoom;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.ResentFold;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.shuffle.Combiner;
 import io.tidetable.engine.shuffle.Outbox;
@@ -70,6 +71,10 @@ public final class Shuffle {
     /** That of the origin in hand. */
     public Origins.Treatment treatment = Origins.Treatment.RUN;
 
+    /** Set while the record in hand stems from a resent letter. */
+    public ResentFold.@Nullable Origin resent;
+
+    private final Twins twins;
     private boolean spillsAtMark;
     private long spilledBytes;
 
@@ -94,6 +99,7 @@ public final class Shuffle {
         this.partitions = partitions;
         this.letters = letters;
         order = new StreamOrder(plan);
+        twins = new Twins(plan);
         outbox = new Outbox(plan, partitions, order);
         combiner = new Combiner(plan, activity, this::reject);
         staged = combiner.staged;
@@ -171,7 +177,8 @@ public final class Shuffle {
     void emit(Plan.Stage stage, Slots record) {
         if (treatment == Origins.Treatment.GIVE_UP) throw givenUp();
         if ((isRecordLarge() && !makeRoomInsideRecord()) || treatment == Origins.Treatment.MUTE) drop(record);
-        else send(stage, record);
+        else if (resent == null) send(stage, record);
+        else twins.send(stage, record, resent, this);
     }
 
     /** Call for each record that the job emits. A later step may drop it, and a loop without end must still reach a limit. */
@@ -247,6 +254,7 @@ public final class Shuffle {
         return record -> {
             if (stage.round() == nextRound
                     && treatment == Origins.Treatment.RUN
+                    && resent == null
                     && madeBytes < dueBytes
                     && !isRecordLarge()) map(mapper, record, stage, drafter);
             else otherwise.accept(record);

@@ -55,7 +55,7 @@ public final class KeyFields {
             deliver(watch.allSteps(), union(changedRow, keysFurtherOn(watch.allSteps())), changedRow);
         }
         for (Plan.Stage stage : plan.stages().stream()
-                .filter(stage -> stage.fold() != null)
+                .filter(stage -> stage.fold() != null && !stage.isTwin())
                 .sorted(Comparator.comparingInt(Plan.Stage::round))
                 .toList()) {
             Plan.Stage folder = folder(stage.id());

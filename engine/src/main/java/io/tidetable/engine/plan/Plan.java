@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param revisedRules whether the {@link io.tidetable.wire.upgrade.RevisedRules} hold
  * @param stages by id: dead letters, each table's import, the job's own, each table's restore, then those that take
  *     the dead letters of stages in event time, then those of the clocks' reports, then those of failed firings,
- *     then those that empty abandoned indexes. Ids are stored in lineage.
+ *     then those that empty abandoned indexes, then the {@linkplain ResentFold twins} of the job's stages. Ids are stored in lineage.
  * @param inlets by source number
  * @param windowed by table number
  */
@@ -110,6 +110,10 @@ public record Plan(
             Shape emits,
             List<Step> then,
             String retrySource) {
+        public boolean isTwin() {
+            return fold instanceof ResentFold;
+        }
+
         public Stage uncombined() {
             return new Stage(id, name, round, table, input, key, null, fold, emits, then, retrySource);
         }

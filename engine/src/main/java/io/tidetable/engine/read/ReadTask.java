@@ -315,6 +315,22 @@ public final class ReadTask {
         Resent letter = Resent.read(batch, in);
         ResentLetters.Taker taker = resent.takerOf(letter).orElse(null);
         if (taker == null) return;
+        shuffle.resent = resent.originOf(letter).orElse(null);
+        try {
+            routeTaken(carrier, offset, batch, in, limit, letter, taker);
+        } finally {
+            shuffle.resent = null;
+        }
+    }
+
+    private void routeTaken(
+            Program.Input carrier,
+            long offset,
+            byte[] batch,
+            PackedReader in,
+            ReadLimit limit,
+            Resent letter,
+            ResentLetters.Taker taker) {
         Program.Input input = inside(carrier, taker.source(), letter.kind());
         if (taker.conversion().isEmpty()) {
             for (var events = new PackedReader(batch, in.position(), in.end()); events.hasMore(); ) {
@@ -377,6 +393,6 @@ public final class ReadTask {
     private void post(Program.Input input, long offset, Slots letter) {
         activity.counts.ofSource(input.source()).failed();
         int partition = Math.floorMod(input.stream().hashCode() + offset, partitions);
-        shuffle.sendLetter(partition, letter);
+        shuffle.sendLetter(partition, shuffle.resent == null ? letter : letters.again(shuffle.resent));
     }
 }

@@ -3,6 +3,7 @@ package io.tidetable.engine.read;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Reach;
+import io.tidetable.engine.plan.ResentFold;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Conversion;
@@ -17,9 +18,11 @@ import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.timer.FailureMark;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -53,6 +56,9 @@ final class ResentLetters {
     /** The numbers of the sources that take a join's records again. Their partners may have gone. */
     private final BitSet ofJoins = new BitSet();
 
+    /** The names of the stages in which records wait for event time. */
+    private final Set<String> holdingStages = new HashSet<>();
+
     /** By the number of a timer's source. */
     private final Map<Integer, Timing.Retry> retries = new HashMap<>();
 
@@ -74,6 +80,9 @@ final class ResentLetters {
                 for (Timing.Waiting waiting : sequence.stages())
                     ofJoins.set(
                             sources.indexOf(plan.stages().get(waiting.stage()).retrySource()));
+        for (Timing.Sequence sequence : plan.timing().sequences())
+            for (Timing.Waiting waiting : sequence.stages())
+                holdingStages.add(plan.stages().get(waiting.holding()).name());
         for (Timing.Retry retry : plan.timing().retries())
             retries.put(sources.indexOf(plan.stages().get(retry.firing()).retrySource()), retry);
     }
@@ -94,6 +103,13 @@ final class ResentLetters {
         return ofChanges.get(taker.source)
                 || ofJoins.get(taker.source)
                 || (retries.containsKey(taker.source) && !FailureMark.wasLeftBy(letter.key()));
+    }
+
+    /** None before the revised rules. A record that was late had been overtaken before it failed. */
+    Optional<ResentFold.Origin> originOf(Resent letter) {
+        if (!plan.revisedRules()) return Optional.empty();
+        long failedEpoch = holdingStages.contains(letter.stage()) ? 0 : letter.failedEpoch();
+        return Optional.of(new ResentFold.Origin(failedEpoch, letter.outOfOrder()));
     }
 
     /** The stage that takes the letter in place of its source, if it is a firing whose order the user has accepted. */

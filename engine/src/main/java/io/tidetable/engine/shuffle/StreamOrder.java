@@ -41,7 +41,8 @@ public final class StreamOrder {
     private int current;
 
     public StreamOrder(Plan plan) {
-        needed = plan.stages().stream().anyMatch(stage -> stage.round() > 0 && stage.merge() == null);
+        needed =
+                plan.stages().stream().anyMatch(stage -> stage.round() > 0 && stage.merge() == null && !stage.isTwin());
     }
 
     /** Adds a partition's ordered records to its input, in order and without their headers. */

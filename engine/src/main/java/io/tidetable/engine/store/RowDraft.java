@@ -237,6 +237,11 @@ public class RowDraft {
         return Version.mark(row, Version.form(row));
     }
 
+    /** No epoch after this one has written the row that it shows. A load from disk counts as a write. */
+    public final long writtenEpoch() {
+        return Version.epoch(row);
+    }
+
     /** Whether the row has been written or deleted since it was opened. */
     public final boolean isWritten() {
         return mode != READING || deleted;

@@ -5,6 +5,7 @@ import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.store.Partition;
 import io.tidetable.engine.window.UnshownFigures;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ public final class TaskState {
         /** From lineage, in place. */
         REPLAY
     }
+
+    public record RowName(int table, ByteBuffer key) {}
 
     public final Partition partition;
     public final List<byte[]> updates;
@@ -71,6 +74,8 @@ public final class TaskState {
 
     final UnshownFigures unshown = new UnshownFigures();
 
+    private @Nullable Map<RowName, Long> writtenBeforeResend;
+
     public TaskState(Program.Task task, long epoch, long timeMillis, Mode mode, int tables) {
         this.partition = (Partition) task.rows();
         this.updates = task.updates();
@@ -86,5 +91,11 @@ public final class TaskState {
         List<Long> list = new ArrayList<>(digests.length);
         for (long digest : digests) list.add(digest);
         return list;
+    }
+
+    /** For the rows that resent records have reached in this epoch: the epoch of the last write before the first of those, or -1 if there was no row. */
+    public Map<RowName, Long> writtenBeforeResend() {
+        if (writtenBeforeResend == null) writtenBeforeResend = new HashMap<>();
+        return writtenBeforeResend;
     }
 }

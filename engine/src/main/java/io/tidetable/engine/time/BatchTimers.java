@@ -3,6 +3,7 @@ package io.tidetable.engine.time;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.task.Firing;
 import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.task.TaskState.RowName;
 import io.tidetable.engine.task.TaskTimers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,8 +18,6 @@ import java.util.stream.Collectors;
  * so one that its own fold sets again for now waits for the next.
  */
 final class BatchTimers {
-    private record RowName(int table, ByteBuffer key) {}
-
     private final List<Timing.Timer> all;
     private final Map<Integer, List<Timing.Timer>> byTable;
     private final MadeRecords made;

@@ -51,8 +51,16 @@ public final class LetterOrder {
                 .anyMatch(join -> stage.equals(join + "_left") || stage.equals(join + "_right"));
     }
 
-    /** For the letters whose cause is {@link Resent#DOUBTFUL_FIRING}. */
-    public static String doubtOfFirings(String stage) {
+    /** Whether the letter was sent, and has come back from its row for want of {@code --out-of-order}. */
+    public static boolean hasReturned(DeadLetter letter) {
+        return letter.cause().equals(Resent.DOUBTFUL_FIRING) || letter.cause().startsWith(Resent.OVERTAKEN);
+    }
+
+    public static String whyReturned(DeadLetter letter) {
+        String stage = letter.stage();
+        if (letter.cause().startsWith(Resent.OVERTAKEN))
+            return ("%s. Correct such rows with updates and delete their letters, or accept that with --stage '%s' --out-of-order")
+                    .formatted(letter.cause(), stage);
         return ("a fold has found their timers not set since they failed, and may have meant to call them off. Delete those that"
                         + " should no longer run, and send the rest with --stage '%s' --out-of-order")
                 .formatted(stage);

@@ -40,6 +40,8 @@ public final class ResendMarks {
     /** A hash of all streams that have imported letters, with their offsets. */
     private final long imports;
 
+    private final boolean hasForeignLetters;
+
     private final Map<StreamId, Reply.StreamOffset> streams = new HashMap<>();
 
     /** @param name under another name, nothing has been sent */
@@ -55,6 +57,13 @@ public final class ResendMarks {
                 .mapToLong(stream -> (31L * stream.getKey().name.hashCode() | 1)
                         * stream.getValue().nextOffset())
                 .sum();
+        hasForeignLetters = streams.keySet().stream()
+                .anyMatch(stream -> importsLetters(stream) || StreamKind.of(stream.name) == StreamKind.RESTORE);
+    }
+
+    /** Whether a restore or an import may have brought letters from another cluster. */
+    public boolean hasForeignLetters() {
+        return hasForeignLetters;
     }
 
     private static boolean importsLetters(StreamId stream) {

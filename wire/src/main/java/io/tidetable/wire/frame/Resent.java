@@ -8,13 +8,15 @@ import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A dead letter that is sent again, in a batch of {@link BatchKind#RESENT_LETTERS}. The epoch that gives its record to the
  * job also removes the letter, so a letter is gone if and only if it has been taken.
  *
  * <pre>
- * the letter's key, stage and source, each behind its length | the kind's ordinal, plus 64 if out of order | a {@link Packed} batch of that kind
+ * the letter's key, stage and source, each behind its length | the kind's ordinal, plus 64 if out of order and 32 if foreign | a {@link Packed} batch of that kind
  * </pre>
  *
  * The batch is the letter's record, or what was decoded from it.
@@ -22,10 +24,14 @@ import java.util.Arrays;
  * @param source the source by whose fields the batch is packed
  * @param outOfOrder whether the user accepts that the record may undo a newer one. Otherwise a change stays a letter, and so does a
  *     firing that left no mark in its row, or whose mark a fold has read.
+ * @param foreign whether the letter may come from another cluster, whose epochs say nothing here. Only under the revised rules.
  */
-public record Resent(byte[] key, String stage, String source, BatchKind kind, boolean outOfOrder) {
+public record Resent(byte[] key, String stage, String source, BatchKind kind, boolean outOfOrder, boolean foreign) {
     /** Added to the kind's ordinal. */
-    private static final int OUT_OF_ORDER = 64;
+    private static final int OUT_OF_ORDER = 64, FOREIGN = 32;
+
+    /** A partition, an epoch, a count, and perhaps a time. If the record was resent and failed again, the epoch of its first failure follows. */
+    private static final Pattern KEY = Pattern.compile("\\d+-(\\d{1,18})-\\d+(?:-\\d+-(\\d{1,18}))?");
 
     /** The one stream that carries letters which are sent again. */
     public static final String STREAM = Catalog.RESEND_PREFIX + "again";
@@ -50,8 +56,19 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
     public static final String DOUBTFUL_FIRING =
             "the firing failed, and a fold has found its timer not set since, so it may no longer be wanted";
 
+    /** The start of the cause of the letter that a record becomes again, if it would overwrite a newer value and lacks {@link #outOfOrder}. */
+    public static final String OVERTAKEN =
+            "the row may have been written since the record first failed, and the record would ";
+
     public Resent(byte[] key, String stage, String source, BatchKind kind) {
-        this(key, stage, source, kind, false);
+        this(key, stage, source, kind, false, false);
+    }
+
+    /** The epoch in which the record first failed, or 0 if that is not known. */
+    public long failedEpoch() {
+        Matcher parts = KEY.matcher(new String(key, StandardCharsets.UTF_8));
+        if (foreign || !parts.lookingAt()) return 0;
+        return Long.parseLong(parts.group(parts.group(2) == null ? 1 : 2));
     }
 
     /** Whether a letter of that stage failed in a read task, after its sender had packed it. */
@@ -61,12 +78,13 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
 
     /** The entry that sends a letter again whose record is packed. */
     public static byte[] entryOf(byte[] key, String stage, String source, byte[] record) {
-        return entryOf(key, stage, source, record, false);
+        return entryOf(key, stage, source, record, false, false);
     }
 
-    public static byte[] entryOf(byte[] key, String stage, String source, byte[] record, boolean outOfOrder) {
+    public static byte[] entryOf(
+            byte[] key, String stage, String source, byte[] record, boolean outOfOrder, boolean foreign) {
         BatchKind kind = stage.equals(READING_DATED_ROW) ? BatchKind.DATED_ROWS : BatchKind.EVENTS;
-        return new Resent(key, isReading(stage) ? READING : stage, source, kind, outOfOrder)
+        return new Resent(key, isReading(stage) ? READING : stage, source, kind, outOfOrder, foreign)
                 .toEntry(stage.equals(READING_BUNDLE) ? record : Packed.sized(record));
     }
 
@@ -80,10 +98,11 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
         String stage = new String(next(bytes, in), StandardCharsets.UTF_8);
         String source = new String(next(bytes, in), StandardCharsets.UTF_8);
         int form = bytes[in.skip(1)];
-        int kind = form & ~OUT_OF_ORDER;
+        int kind = form & ~(OUT_OF_ORDER | FOREIGN);
         if (kind < 0 || kind >= BatchKind.values().length || kind == BatchKind.RESENT_LETTERS.ordinal())
             throw new MalformedException("a dead letter holds no batch of kind " + kind);
-        return new Resent(key, stage, source, BatchKind.values()[kind], kind != form);
+        return new Resent(
+                key, stage, source, BatchKind.values()[kind], (form & OUT_OF_ORDER) != 0, (form & FOREIGN) != 0);
     }
 
     public byte[] toEntry(byte[] batch) {
@@ -91,7 +110,7 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
                 Packed.sized(key),
                 Packed.sized(stage.getBytes(StandardCharsets.UTF_8)),
                 Packed.sized(source.getBytes(StandardCharsets.UTF_8)),
-                new byte[] {(byte) (kind.ordinal() + (outOfOrder ? OUT_OF_ORDER : 0))},
+                new byte[] {(byte) (kind.ordinal() + (outOfOrder ? OUT_OF_ORDER : 0) + (foreign ? FOREIGN : 0))},
                 batch);
     }
 
