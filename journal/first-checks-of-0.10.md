@@ -27,7 +27,7 @@ Four checks of 15 to 25 minutes found eleven bugs. Seven were new, and four show
 | votes at SIGTERM | Three voters exited with 0 and ended the quorum. | They now exit with 1. Free nodes still do not take their votes. |
 | pipelined posts | [Two streams make all reads stale](bugs/http-two-stream-pipeline-makes-all-stale.md). | Fixed. |
 | replaced and reordered files | Two refusals gave advice that counted events twice. | Fixed. |
-| `erase --resume` | [One wrong key among several passes](bugs/erase-resume-takes-one-wrong-key.md). | Open. |
+| `erase --resume` | [One wrong key among several passes](bugs/erase-resume-takes-one-wrong-key.md). | Fixed later. |
 
 The fixes for sick machines and full disks were mostly read, and those for requests ran only on one process. The fixes that followed these checks have had no check of their own.
 

@@ -5,12 +5,10 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 ## Possible loss or wrong answers, only read
 
 - A resent record makes a row again that was deleted after the record had failed. [Its check](bugs/admitted-resend-undoes-newer-event.md) also stops at a join, a window and a stage in event time that the record reaches in time.
-
 - [The first checks of 0.9.0](first-checks-of-0.9.md#seen-and-not-followed-up) have smaller leads.
 - Jedis's `scanIteration` scans replicas too, and so gets each key once for each node. The manual says to scan in plain mode.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - `erase` does not search other rows' fields, and says so.
-- `erase --resume` takes wrong keys once event time has passed the erasure's records, or if the erasure waits only for another job. It never checks the tables.
 - An update can land for 5 s after its port's node was killed, although the caller has seen a broken connection.
 - During a rolling upgrade, a cut-off node of 0.9.0 can give an older epoch, marked stale, to a read-only HTTP caller without a token.
 - A follower at its memory limit fires timers on an old copy. An erasure's deletes look an old copy up, and an update may find one that is six intervals old.

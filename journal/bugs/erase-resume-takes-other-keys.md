@@ -12,6 +12,6 @@ Found by a model testing the operator's tools.
 
 **Cost:** two more scans of the waiting records for each resume. The right keys are refused for a while if their record has been folded and another key's older one has not.
 
-**Limit:** once event time has passed the records, or if the erasure waits only for another job, nothing shows that keys are wrong. Nor does anything show a wrong table.
+**Limit:** once event time has passed the records, or if the erasure waits only for another job, nothing shows that keys are wrong. Nor does anything show a wrong table. [A check digit](erase-resume-takes-one-wrong-key.md) was added for those cases.
 
 **Test:** `PendingErasureTest.aNewControllerKnowsWhatItWaitsForAndAsksForItsKeys`.

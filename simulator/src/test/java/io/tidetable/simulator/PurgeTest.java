@@ -148,7 +148,8 @@ class PurgeTest extends SettlingScript {
     void aClientThatCannotSeeAFurtherTableOrJobIsNotToldThatTheErasureIsDone() {
         long epoch = state.wholeEpoch();
         answer(leader(), new AdminRequest.Purge(0, epoch));
-        var joint = new JointErasure(epoch, List.of(new Part(JobDirectory.MAIN_NUMBER, epoch)), 1, List.of());
+        var joint =
+                new JointErasure(epoch, List.of(new Part(JobDirectory.MAIN_NUMBER, epoch)), 1, List.of(), List.of());
         var ofTables = new Request.GetJointErasure(0, epoch, false);
         var ofJobs = new Request.GetPurge(0, epoch, false);
         record(joint);

@@ -188,6 +188,13 @@ class PendingErasureTest extends LedgerCluster {
         assertThat(run("status").toString()).contains("needs its keys again");
         assertThat(run("erase", "--resume", number).error()).contains("erase TABLES KEYS --resume " + number);
         assertThat(run("erase", "totals", "a", "b", "--resume", number).error()).contains("the same tables and keys");
+        assertThat(run("erase", "totals", "^carol-forgottne", "--resume", number)
+                        .error())
+                .as("once no waiting record can show the mistake")
+                .contains("other keys or tables");
+        assertThat(run("erase", "videos", "^carol-forgotten", "--resume", number)
+                        .error())
+                .contains("other keys or tables");
         JsonNode ended =
                 run("erase", "totals", "^carol-forgotten", "--resume", number).json();
 

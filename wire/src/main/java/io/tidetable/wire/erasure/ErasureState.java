@@ -29,6 +29,18 @@ public record ErasureState(long number, int revision, long epoch, List<KeyHolder
                 .findFirst();
     }
 
+    /** As a client of an earlier release sees it. */
+    public ErasureState unchecked() {
+        return new ErasureState(
+                number,
+                revision,
+                epoch,
+                holders.stream()
+                        .map(holder ->
+                                holder instanceof KeyHolder.WaitingRecords waiting ? waiting.unchecked() : holder)
+                        .toList());
+    }
+
     public ErasureState next(long laterEpoch, List<KeyHolder> left) {
         return new ErasureState(number, revision + 1, laterEpoch, left);
     }

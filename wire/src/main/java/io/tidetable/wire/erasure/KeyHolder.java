@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Something that still holds an erased key, and that an erasure must wait for because others were promised it. The control
- * log stores these, so none of them has the key or a hash of it.
+ * log stores these, so none of them has the key or a hash by which it could be guessed.
  */
 public sealed interface KeyHolder {
     /** Completes "the erasure waits for". */
@@ -46,6 +46,7 @@ public sealed interface KeyHolder {
      * @param namedRows how many rows the erasure has, as a check on a caller who gives them again
      * @param letters those that name a key. Resending one may make the erased rows again too.
      * @param upstreams the erasures that wait for such records in the jobs that this one follows
+     * @param check none if an earlier release has recorded this
      */
     @Tag(0x51a1)
     record WaitingRecords(
@@ -54,8 +55,14 @@ public sealed interface KeyHolder {
             int round,
             int namedRows,
             NewLetters letters,
-            @Since(Format.V7) List<UpstreamErasure> upstreams)
+            @Since(Format.V7) List<UpstreamErasure> upstreams,
+            @Since(Format.V9) List<RowsCheck> check)
             implements KeyHolder {
+        /** As a client of an earlier release sees it. */
+        public WaitingRecords unchecked() {
+            return new WaitingRecords(tables, throughMillis, round, namedRows, letters, upstreams, List.of());
+        }
+
         @Override
         public String describe() {
             if (letters.any()) return letters.describe("hold a key");

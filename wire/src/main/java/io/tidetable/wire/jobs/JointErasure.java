@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.erasure.RowsCheck;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +20,14 @@ import java.util.stream.Stream;
  * @param number what the caller is given. It is random and above any epoch, unless the erasure began in main alone and has that part's number.
  * @param namedRows how many rows the caller has named, as a check on one who gives them again
  * @param kept the tables that the caller has not named, and in which a part has found a key
+ * @param check of the rows that the caller has named. None if an earlier release has recorded the erasure.
  */
 public record JointErasure(
         long number,
         List<Part> parts,
         @Since(Format.V7) int namedRows,
-        @Since(Format.V8) List<Kept> kept) {
+        @Since(Format.V8) List<Kept> kept,
+        @Since(Format.V9) List<RowsCheck> check) {
     public static final long FIRST_NUMBER = 1_000_000_000_000_000L;
 
     /**
@@ -118,7 +121,7 @@ public record JointErasure(
     }
 
     public JointErasure withParts(List<Part> others) {
-        return new JointErasure(number, List.copyOf(others), namedRows, kept);
+        return new JointErasure(number, List.copyOf(others), namedRows, kept, check);
     }
 
     /** The first decision on a table stands. */
@@ -126,7 +129,7 @@ public record JointErasure(
         Map<String, Kept> byTable = new TreeMap<>();
         for (Kept table : Stream.concat(kept.stream(), more.stream()).toList())
             byTable.merge(table.table, table, (first, later) -> first.erasure == Kept.UNDECIDED ? later : first);
-        return new JointErasure(number, parts, namedRows, List.copyOf(byTable.values()));
+        return new JointErasure(number, parts, namedRows, List.copyOf(byTable.values()), check);
     }
 
     /** Without the watch of outputs, and the wait for jobs that have been removed. */

@@ -65,6 +65,6 @@ class JointErasureTest {
     }
 
     private static JointErasure of(Part... parts) {
-        return new JointErasure(JointErasure.FIRST_NUMBER, List.of(parts), 1, List.of());
+        return new JointErasure(JointErasure.FIRST_NUMBER, List.of(parts), 1, List.of(), List.of());
     }
 }

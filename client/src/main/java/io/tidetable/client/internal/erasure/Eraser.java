@@ -19,6 +19,8 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.catalog.Outputs;
 import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.erasure.KeyHolder;
+import io.tidetable.wire.erasure.RowsCheck;
+import io.tidetable.wire.upgrade.RevisedRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -158,11 +160,12 @@ public final class Eraser {
                     || !pending.rows().isEmpty()) continue;
             requireRows(number, waiting.get().namedRows(), rows);
             requireKeys(number, waiting.get(), rows);
+            requireSame(number, waiting.get().check(), rows, client::hasTable);
             if (!eraseAgainOnceFolded(erasure, waiting.get(), rows)) record(erasure, rows);
         }
     }
 
-    /** The cluster keeps no trace of the keys, so only the records that wait can show that these are others. */
+    /** The records that wait can show that these are other keys, even if they have the right check digit or the erasure has none. */
     private void requireKeys(long number, KeyHolder.WaitingRecords waiting, List<RowKey> given) {
         if (client.withSnapshot(snapshot -> new KeyHolders(snapshot, given).missesRecordsOf(waiting)))
             throw RefusedException.invalid(
@@ -175,6 +178,19 @@ public final class Eraser {
         if (count != given.size())
             throw RefusedException.invalid("erasure %d was of %d rows, not of %d: give the same tables and keys"
                     .formatted(number, count, given.size()));
+    }
+
+    static void requireSame(long number, List<RowsCheck> check, List<RowKey> given, Predicate<String> exists) {
+        for (RowsCheck recorded : check)
+            if (!recorded.accepts(recordsOf(given), exists))
+                throw RefusedException.invalid(
+                        "erasure %d was of other keys or tables. Check each key for a typing error, and give the same tables and keys"
+                                .formatted(number));
+    }
+
+    /** None until the upgrade is finalized, since the control log cannot hold it. */
+    static List<RowsCheck> checkOf(List<RowKey> rows, Catalog catalog) {
+        return RevisedRules.holdIn(catalog) ? List.of(RowsCheck.of(recordsOf(rows))) : List.of();
     }
 
     /** Takes each pending erasure as far as it can go now. */
@@ -254,7 +270,13 @@ public final class Eraser {
         long newest = waiting.values().stream().max(Long::compare).orElse(Long.MIN_VALUE);
         if (!waiting.isEmpty() || letters.any() || !upstreams.isEmpty())
             found.add(new KeyHolder.WaitingRecords(
-                    List.copyOf(waiting.keySet()), newest, round, rows.size(), letters, upstreams));
+                    List.copyOf(waiting.keySet()),
+                    newest,
+                    round,
+                    rows.size(),
+                    letters,
+                    upstreams,
+                    checkOf(rows, snapshot.catalog())));
         found.addAll(search.outputRecords());
         return found;
     }
@@ -310,10 +332,14 @@ public final class Eraser {
 
     /** Those rows for a controller's memory, or none if they do not fit. */
     static List<ErasureState.Row> toKeep(List<RowKey> rows) {
-        List<ErasureState.Row> all = rows.stream()
+        List<ErasureState.Row> all = recordsOf(rows);
+        return ErasureState.Row.bytesOf(all) <= ErasureState.MAX_ROW_BYTES ? all : List.of();
+    }
+
+    private static List<ErasureState.Row> recordsOf(List<RowKey> rows) {
+        return rows.stream()
                 .map(row -> new ErasureState.Row(row.table(), row.key()))
                 .toList();
-        return ErasureState.Row.bytesOf(all) <= ErasureState.MAX_ROW_BYTES ? all : List.of();
     }
 
     static List<RowKey> keysOf(List<ErasureState.Row> rows) {

@@ -103,7 +103,7 @@ public final class JointEraser {
         if (!shared.isEmpty() && outputs.stream().anyMatch(Part::isWatched)) parts.addAll(outputs);
         Erasure erasure = joined(number, begun, parts);
         if (!shared.isEmpty()) parts.addAll(lastLooks);
-        record(new JointErasure(number, parts, shared.size(), toldOf(erasure)), shared);
+        record(jointOf(erasure, parts, shared), shared);
         return erasure;
     }
 
@@ -114,7 +114,7 @@ public final class JointEraser {
         if (shared.isEmpty() || erasure.waitsFor().isEmpty()) return erasure;
         parts.addAll(watch.watchedIn(main(), parts));
         if (hasWaitingRecords) parts.addAll(lastLookIn(JobDirectory.MAIN_NUMBER));
-        if (parts.size() > 1) record(new JointErasure(erasure.number(), parts, shared.size(), toldOf(erasure)), shared);
+        if (parts.size() > 1) record(jointOf(erasure, parts, shared), shared);
         return erasure;
     }
 
@@ -123,8 +123,14 @@ public final class JointEraser {
         return List.of(Part.awaited(job), Part.folding(job));
     }
 
-    private static List<Kept> toldOf(Erasure erasure) {
-        return erasure.keptIn().stream().map(Kept::spared).toList();
+    private JointErasure jointOf(Erasure erasure, List<Part> parts, List<RowKey> shared) {
+        List<Kept> told = erasure.keptIn().stream().map(Kept::spared).toList();
+        return new JointErasure(
+                erasure.number(),
+                parts,
+                shared.size(),
+                told,
+                Eraser.checkOf(shared, jobs.main().map().catalog()));
     }
 
     public Erasure.Progress progress(long number) {
@@ -208,7 +214,11 @@ public final class JointEraser {
                     List.of());
             return;
         }
-        if (joint.needsKeys()) Eraser.requireRows(number, joint.erasure().namedRows(), acrossJobs(named));
+        if (joint.needsKeys()) {
+            Eraser.requireRows(number, joint.erasure().namedRows(), acrossJobs(named));
+            Eraser.requireSame(
+                    number, joint.erasure().check(), acrossJobs(named), table -> ErasedRows.exists(table, jobs));
+        }
         // The parts come first, since their waiting records may show that these are the wrong keys.
         for (ListedJob job : upstreamFirst())
             for (Part part : job.partsAmong(joint.erasure().parts()))

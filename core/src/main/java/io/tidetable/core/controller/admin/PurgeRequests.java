@@ -44,7 +44,7 @@ final class PurgeRequests {
     void record(AdminCall call, AdminRequest.RecordErasure request) {
         ErasureState next = request.erasure();
         Optional<ErasureState> known = state.purges().erasure(next.number());
-        boolean repeats = known.equals(Optional.of(next));
+        boolean repeats = known.map(ErasureState::unchecked).equals(Optional.of(next.unchecked()));
         if (next.epoch() > state.wholeEpoch() || next.number() > next.epoch() || next.number() < 1)
             call.refuse("epoch " + next.epoch() + " has not committed, or is before the erasure");
         else if (!repeats
