@@ -59,7 +59,7 @@ public final class LetterOrder {
     public static String whyReturned(DeadLetter letter) {
         String stage = letter.stage();
         if (letter.cause().startsWith(Resent.OVERTAKEN))
-            return ("%s. Correct such rows with updates and delete their letters, or accept that with --stage '%s' --out-of-order")
+            return "%s. Correct such rows with updates and delete their letters, or accept that with --stage '%s' --out-of-order"
                     .formatted(letter.cause(), stage);
         return ("a fold has found their timers not set since they failed, and may have meant to call them off. Delete those that"
                         + " should no longer run, and send the rest with --stage '%s' --out-of-order")

@@ -214,11 +214,7 @@ public final class JointEraser {
                     List.of());
             return;
         }
-        if (joint.needsKeys()) {
-            Eraser.requireRows(number, joint.erasure().namedRows(), acrossJobs(named));
-            Eraser.requireSame(
-                    number, joint.erasure().check(), acrossJobs(named), table -> ErasedRows.exists(table, jobs));
-        }
+        if (joint.needsKeys()) Eraser.requireRows(number, joint.erasure().namedRows(), acrossJobs(named));
         // The parts come first, since their waiting records may show that these are the wrong keys.
         for (ListedJob job : upstreamFirst())
             for (Part part : job.partsAmong(joint.erasure().parts()))
@@ -226,7 +222,9 @@ public final class JointEraser {
                     outages.attempt(job.name(), () -> eraser(job).progress(part.erasure()))
                             .filter(Erasure.Progress::needsKeys)
                             .ifPresent(needy -> eraser(job).resume(part.erasure(), rows.in(job.name())));
-        if (joint.needsKeys()) advance(joint.erasure(), acrossJobs(named), true);
+        if (!joint.needsKeys()) return;
+        Eraser.requireSame(number, joint.erasure().check(), acrossJobs(named), table -> ErasedRows.exists(table, jobs));
+        advance(joint.erasure(), acrossJobs(named), true);
     }
 
     /** Takes each of the asker's pending erasures as far as it can go now. Only main has those that wait for other jobs. */
