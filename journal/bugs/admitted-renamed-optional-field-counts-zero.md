@@ -19,7 +19,11 @@ Found by a model that tried the manual's stated exceptions.
 
 **Cost:** a new kind of record that first comes in a run of over 50 makes letters, until `ignores` names its members.
 
-**Still open:** under an unrelated name, the records up to that limit get the default. The letters say so. Nothing shows while other producers of the partition still send the old name, or if producers sent both names before they dropped the old one.
+**Later: no default for a field that is seldom absent.** If the field has never been absent from over ten records in a row, the first record with a new name is a letter already. That is the third option above, with two guards against its cost. The reader first looks through the next 100 records that it has fetched, and one with the field clears the name. And such a field is seldom absent just where a name is added: on a quiet topic with the field in nine records of ten, about one partition in ten makes one letter. Holding the partition until more records come would spare those too, but a quiet partition would wait for good.
 
-**Tests:** `NameRuleTest.anOptionalField…`, `newNamesAndOtherKindsOfRecord…`, and for the rest `expectedToFailNoRecordIsAppliedAfterAnOptionalFieldGetsAnUnrelatedName`.
+**Why the rest cannot be fixed by names.** While two producers send `price` and `cost` by turns, the partition's records have exactly the names that orders and a new kind of event would have. After a time with both names, they have those of an added field and a retired one. A rule that catches either makes letters of all records of the harmless twin, and that rule exists: it is `ignores` in place of `optional`.
+
+**Still open:** if the field is often absent, the records up to that limit get the default. The letters say so. Nothing shows while other producers of the partition still send the old name, or if producers sent both names before they dropped the old one.
+
+**Tests:** `NameRuleTest.anOptionalField…`, `newNamesAndOtherKindsOfRecord…`, `noRecordIsAppliedAfter…`, `aLaterRecord…`, and for the rest `expectedToFailNoRecordIsAppliedAfterSomeProducers…`.
 Three tests had expected the advice `missing=` for a name such as `Price` or `watchMs`. That advice gave the wrong rows, so it is gone, and they now use an unrelated name for it.

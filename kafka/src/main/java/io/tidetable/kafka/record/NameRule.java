@@ -7,6 +7,7 @@ import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.names.FieldNames;
 import io.tidetable.wire.names.FormerName;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a dead letter of a record that lacks a field and has a name that the job does not know, because that is how a renamed field
@@ -54,6 +56,10 @@ public final class NameRule implements RecordDecoder.Watch {
 
     private FieldHistory history = FieldHistory.NONE;
     private boolean refused;
+    private List<ConsumerRecord<ByteBuffer, ByteBuffer>> fetched = List.of();
+
+    /** Decodes the records that follow one in doubt, to no effect. */
+    private @Nullable RecordDecoder scout;
 
     public NameRule(SourceSettings settings) {
         this.settings = settings;
@@ -91,6 +97,25 @@ public final class NameRule implements RecordDecoder.Watch {
         return settings.missing().keepsArrivals() ? optional.state() : OptionalFields.State.NONE;
     }
 
+    /** Shows it the partition's records that are about to be decoded, in order. A later one can clear an earlier one of doubt. */
+    public void expect(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+        fetched = records;
+    }
+
+    private boolean comesAfter(ConsumerRecord<?, ?> record, int field) {
+        if (scout == null) scout = new RecordDecoder(settings.format(), new FieldCensus(settings.format()));
+        var came = new BitSet();
+        int next = fetched.indexOf(record) + 1;
+        for (var later : fetched.subList(next, Math.min(fetched.size(), next + OptionalFields.LOOK_AHEAD))) {
+            var _ = scout.add(later, (_, shape) -> {
+                if (!shape.lacking().get(field)) came.set(field);
+            });
+            scout.clear();
+            if (came.get(field)) return true;
+        }
+        return false;
+    }
+
     /** Whether it has refused a record since the last call. */
     public boolean takeRefused() {
         boolean had = refused;
@@ -102,7 +127,9 @@ public final class NameRule implements RecordDecoder.Watch {
     public void see(ConsumerRecord<?, ?> record, RecordShape shape) {
         if (shape.lost().isPresent())
             throw refusal(shape.lost().get().problem(settings.source().name()));
-        BitSet vanished = optional.isEmpty() ? NONE : optional.renamedIn(shape, unknown(shape));
+        BitSet vanished = optional.isEmpty()
+                ? NONE
+                : optional.renamedIn(shape, unknown(shape), field -> comesAfter(record, field));
         if (shape.lacking().isEmpty() || shape.unread().isEmpty()) return;
         for (FormerName pair : settings.missing().replaced())
             if (shape.unread().contains(pair.name()) && shape.lacking().get(fields.indexOf(pair.successor())))
@@ -112,7 +139,7 @@ public final class NameRule implements RecordDecoder.Watch {
         if (!vanished.isEmpty())
             throw refusal(
                     "it " + problem(vanished, unknown(shape))
-                            + ". Those fields have stopped coming since a new name first came, and the records until now were applied with their defaults");
+                            + ". Those fields have not come since a new name first came. If they were often absent before, earlier records may have been applied with their defaults");
     }
 
     /** The fields that the record lacks, and may have under a name that the job does not know. */

@@ -5,10 +5,12 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the optional fields that a partition's producers seem to have renamed: the field has stopped coming for far longer than ever
- * before, and the records have a name that was never seen while the field still came. One thread.
+ * before, and the records have a name that was never seen while the field still came. A field that is seldom absent is in doubt
+ * from the first such record on, unless a later record shows that it still comes. One thread.
  */
 public final class OptionalFields {
     /**
@@ -31,6 +33,10 @@ public final class OptionalFields {
         private boolean isOverdue() {
             return times == USUAL && gap > Math.max(LEAST_GAP, LONGER_BY * longestGap);
         }
+
+        private boolean isSeldomAbsent() {
+            return times == USUAL && longestGap <= SHORT_GAP;
+        }
     }
 
     static final int LEAST_GAP = 50;
@@ -39,6 +45,13 @@ public final class OptionalFields {
     private static final int USUAL = 30;
 
     private static final int LONGER_BY = 10;
+
+    /** A field with longer gaps is often absent by chance where a new name first comes, and a doubt would make many letters. */
+    private static final int SHORT_GAP = 10;
+
+    /** A field in doubt is overdue within so many records. */
+    static final int LOOK_AHEAD = LONGER_BY * SHORT_GAP;
+
     private static final int MAX_NAMES = 128;
 
     private final BitSet optional;
@@ -67,8 +80,12 @@ public final class OptionalFields {
         return new State(List.copyOf(places.keySet()), List.copyOf(arrivals.values()));
     }
 
-    /** Counts the partition's next record, and returns the fields that it may have under one of those unknown names. */
-    BitSet renamedIn(RecordShape shape, List<String> unknown) {
+    /**
+     * Counts the partition's next record, and returns the fields that it may have under one of those unknown names.
+     *
+     * @param comesAgain whether a field is known to come in one of the next records
+     */
+    BitSet renamedIn(RecordShape shape, List<String> unknown, IntPredicate comesAgain) {
         int newestName = -1;
         for (String name : unknown) {
             int hash = (name.hashCode() * 0x9E3779B1) >>> 12;
@@ -92,7 +109,10 @@ public final class OptionalFields {
             else if (last != null) {
                 var now = new Arrivals(field, last.times, last.knownNames, last.gap + 1, last.longestGap);
                 arrivals.put(field, now);
-                renamed.set(field, now.isOverdue() && newestName >= now.knownNames);
+                renamed.set(
+                        field,
+                        newestName >= now.knownNames
+                                && (now.isOverdue() || (now.isSeldomAbsent() && !comesAgain.test(field))));
             }
         }
         return renamed;

@@ -171,6 +171,17 @@ final class PartitionStream {
      */
     boolean add(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
             throws InterruptedException {
+        names.expect(records);
+        try {
+            return addExpected(records, next, events);
+        } finally {
+            names.expect(List.of());
+        }
+    }
+
+    private boolean addExpected(
+            List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
+            throws InterruptedException {
         int first = 0;
         for (int end = 1; end <= records.size(); end++) {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);

@@ -118,22 +118,46 @@ class NameRuleTest {
         assertThat(lettersAmong(rule, 5000, "id reason locale")).isZero();
     }
 
-    /** The README lists this. The first records after such a rename look like those of a new kind of event. */
     @Test
-    void expectedToFailNoRecordIsAppliedAfterAnOptionalFieldGetsAnUnrelatedName() {
+    void noRecordIsAppliedAfterAnOptionalFieldThatIsSeldomAbsentGetsAnUnrelatedName() {
+        settings = List.of("missing=price");
+        var rule = new NameRule(settings());
+        assertThat(lettersAmong(rule, 100, "id price", "id price", "id")).isZero();
+
+        assertThat(lettersAmong(rule, 1, "id cost")).isOne();
+        assertThat(lettersAmong(rule, 200, "id cost", "id cost", "id")).isEqualTo(400);
+    }
+
+    @Test
+    void aLaterRecordWithTheFieldClearsANewNameOfDoubt() {
+        settings = List.of("missing=price");
+        var rule = new NameRule(settings());
+        assertThat(lettersAmong(rule, 100, "id price", "id price", "id")).isZero();
+
+        assertThat(lettersAmong(rule, 10, "id locale", "id price locale")).isZero();
+        assertThat(lettersAmong(rule, 1, "id locale")).isZero();
+        assertThat(lettersAmong(rule, 10, "id reason", "id reason", "id price")).isZero();
+    }
+
+    /** The README lists this. Such records look like those of a new kind of event. */
+    @Test
+    void expectedToFailNoRecordIsAppliedAfterSomeProducersGiveAnOptionalFieldAnUnrelatedName() {
         settings = List.of("missing=price");
         var rule = new NameRule(settings());
         assertThat(lettersAmong(rule, 100, "id price")).isZero();
-        long letters = lettersAmong(rule, 10, "id cost");
+        long letters = lettersAmong(rule, 10, "id cost", "id price");
         assertThatThrownBy(() -> assertThat(letters).isEqualTo(10)).isInstanceOf(AssertionError.class);
     }
 
+    /** The records come in one fetch. */
     private long lettersAmong(NameRule rule, int turns, String... records) {
         var decoder = decoder();
-        return Collections.nCopies(turns, List.of(records)).stream()
+        var fetched = Collections.nCopies(turns, List.of(records)).stream()
                 .flatMap(List::stream)
-                .filter(names -> !decoder.add(record(json(names)), rule))
-                .count();
+                .map(names -> record(json(names)))
+                .toList();
+        rule.expect(fetched);
+        return fetched.stream().filter(record -> !decoder.add(record, rule)).count();
     }
 
     @Test
