@@ -1,17 +1,13 @@
-# kafka-resent-misnamed-letter-looks-healthy (open)
+# A letter that a resend found misnamed left `status` healthy
 
-Found by a model testing 0.9.0, whose code the line numbers name. [Its script](../../bugs/kafka-resent-misnamed-letter-looks-healthy) shows it.
+Found by a model testing Kafka's schemas in 0.9.0.
 
-**Kind:** a broken promise of `status`. The record is not lost, but nothing says that it still waits.
+**Shows:** a record first becomes a letter for another cause, such as a schema id that the registry lacked. The operator mends that and resends it, and it fails again as misnamed. `status` stayed healthy, although the manual says that it is unhealthy while such letters exist.
 
-**Promise:** "`status` is unhealthy while such letters exist", of records that look misnamed (kafka.md).
+**Cause:** `MisnamedLetters` searched only when reading started, when its own reader had made such a letter, or when the letter that it knew had gone. `resend` decodes in the command, so no reader heard of its letters.
 
-**Trigger:** a record first becomes a letter for another cause, here a schema id that the registry lacked. The operator mends that and resends it, and it fails again as misnamed. In `--control` its first letter is a misnamed one.
+**Fix:** every five seconds it asks for the offset of the stream that carries resent letters, and searches if that has moved. Searching by the clock instead would scan all letters from every node, for good.
 
-**Got:** `resend` says "sent 1 dead letters again", the record is not applied, and `status` stays healthy. A JSON record with a wrong type and a misnamed field did the same.
+**Limit:** imported letters are found only at the next search, and those of a topic that the source no longer reads are not reported.
 
-**How often:** 3 of 3 runs. `tidetable dev`, default settings.
-
-**Cause (read):** `MisnamedLetters.check` (`MisnamedLetters.java:86`) searches only when reading starts, when its own reader has made such a letter, or when the letter that it knew has gone. `resend` decodes in the command, so no reader hears of its letters.
-
-**Elsewhere (read):** imported letters, and those of a topic that the source no longer reads.
+**Test:** `KafkaSourceTest.aLetterThatAResendFindsMisnamedIsReportedToo`, and [the script](../../bugs/replaced/kafka-resent-misnamed-letter-looks-healthy).

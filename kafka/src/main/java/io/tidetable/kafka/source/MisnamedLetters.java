@@ -1,7 +1,9 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
+import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
@@ -24,12 +26,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reports a problem for as long as the dead letters hold a record of this node's partitions that the {@link NameRule} has refused.
- * The letters themselves are the only state. It searches them when reading starts and when a reader has made one, and then only watches
- * the letter that it found.
+ * The letters themselves are the only state. It searches them when reading starts, when a reader has made one and after a resend, and then only
+ * watches the letter that it found.
  */
 final class MisnamedLetters implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(MisnamedLetters.class);
     private static final Duration PAUSE = Duration.ofMillis(500);
+    private static final Duration RESEND_PAUSE = Duration.ofSeconds(5);
     private static final String CAUSE = "cause";
 
     private record Letter(RowKey key, String cause) {}
@@ -40,6 +43,8 @@ final class MisnamedLetters implements Runnable {
     private final AtomicBoolean searchIsDue = new AtomicBoolean(true);
     private volatile @Nullable Letter found;
     private volatile boolean stopped;
+    private long resendOffset;
+    private long resendCheckNanos = System.nanoTime();
 
     MisnamedLetters(Tidetable cluster, SourceSettings settings, Collection<TopicPartition> partitions) {
         this.cluster = cluster;
@@ -73,11 +78,25 @@ final class MisnamedLetters implements Runnable {
     public void run() {
         try {
             while (!stopped) {
+                followResends();
                 check();
                 Thread.sleep(PAUSE);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A resend decodes in the command, so no reader hears of the letters that it makes. */
+    private void followResends() {
+        if (System.nanoTime() - resendCheckNanos < 0) return;
+        resendCheckNanos = System.nanoTime() + RESEND_PAUSE.toNanos();
+        try {
+            long offset = Futures.await(cluster.position(Catalog.LETTER_SOURCE, ResendStream.NAME));
+            if (offset != resendOffset) searchIsDue.set(true);
+            resendOffset = offset;
+        } catch (TidetableException e) {
+            LOG.debug("cannot tell whether dead letters have been resent", e);
         }
     }
 

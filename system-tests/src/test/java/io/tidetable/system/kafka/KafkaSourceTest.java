@@ -423,6 +423,24 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
+    void aLetterThatAResendFindsMisnamedIsReportedToo() throws Exception {
+        broker.createTopic(topic, 1);
+        deploy("envelope", "payload");
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watched")))
+                .get();
+        soon().until(() -> deadLetters().size() == 1);
+        stopReading();
+        deploy();
+        send(0, 2, 2);
+        awaitEvents(0, LongStream.of(2));
+        assertThat(deadLetters()).noneMatch(letter -> letter.getString("cause").contains("misnamed"));
+
+        Run.on(cluster, "dead-letters", "resend", "--out-of-order").json();
+
+        awaitProblem("offset 0: the record seems misnamed");
+    }
+
+    @Test
     void byDefaultNoUnmarkedReadLacksATopicsHistory() throws Exception {
         int records = 20;
         broker.createTopic(topic, 1);
