@@ -4,7 +4,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible loss or wrong answers, only read
 
-- A resent record makes a row again that was deleted after the record had failed. [Its check](bugs/admitted-resend-undoes-newer-event.md) also stops at a join, a window and a stage in event time that the record reaches in time.
+- [The check of a resent record](bugs/admitted-resend-undoes-newer-event.md) stops at a join, a window and a stage in event time that the record reaches in time.
 - [The first checks of 0.9.0](first-checks-of-0.9.md#seen-and-not-followed-up) have smaller leads.
 - Jedis's `scanIteration` scans replicas too, and so gets each key once for each node. The manual says to scan in plain mode.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.

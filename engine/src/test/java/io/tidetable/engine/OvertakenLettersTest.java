@@ -1,6 +1,7 @@
 package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Flow;
 import io.tidetable.api.Job;
@@ -140,6 +141,17 @@ class OvertakenLettersTest {
         assertThat(row()).startsWith("refunded", 3L);
         assertThat(causes())
                 .containsExactlyInAnyOrder(Resent.OVERTAKEN + "overwrite its 'state'", Resent.OVERTAKEN + "delete it");
+    }
+
+    /** The README lists this. A deleted row leaves no trace. */
+    @Test
+    void expectedToFailARecordDoesNotBringBackARowThatHasBeenDeletedSince() {
+        start("placed", "packed", "purged");
+        mended = true;
+        DeadLetterTest.resend(rig).commit();
+
+        var rows = rig.scan("orders", rig.committed);
+        assertThatThrownBy(() -> assertThat(rows).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
     private void start(String... states) {

@@ -426,7 +426,7 @@ class KafkaSourceTest extends KafkaFixture {
     void aLetterThatAResendFindsMisnamedIsReportedToo() throws Exception {
         broker.createTopic(topic, 1);
         deploy("envelope", "payload");
-        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watched")))
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "seen_for")))
                 .get();
         soon().until(() -> deadLetters().size() == 1);
         stopReading();
