@@ -430,9 +430,9 @@ class KafkaSourceTest extends KafkaFixture {
                 .get();
         soon().until(() -> deadLetters().size() == 1);
         stopReading();
+        send(0, 2, 1100); // So many that the deploy does not try the first record.
         deploy();
-        send(0, 2, 2);
-        awaitEvents(0, LongStream.of(2));
+        awaitEvents(0, LongStream.rangeClosed(2, 1100));
         assertThat(deadLetters()).noneMatch(letter -> letter.getString("cause").contains("misnamed"));
 
         Run.on(cluster, "dead-letters", "resend", "--out-of-order").json();
