@@ -62,6 +62,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Senders that leave a fenced node at once](lookouts.md). Senders leave a fenced node at once.
 - [What a failover's record costs](cost-of-a-record.md). A rehearsal warms the code that plans a failover.
 - [What a controller's death costs](a-controllers-death.md). What it costs. No regression was found.
+- [What a change of owners costs](a-change-of-owners.md). Routed input survives it, but undoing the epoch and sizing the next ones mattered more.
 - [What a death costs under load](death-under-load.md). What it costs at 1.5x. Every target was missed.
 - [Nodes that come back, and suspecting sooner](coming-back.md). Repair waited for a node that might return, which was partly undone.
 - [How long a node may be silent](silence-limit.md). An early rule for silence, since replaced.
