@@ -132,8 +132,8 @@ Each page records one decision or check: the problem, the options with their num
 - [Stock clients' reads, by the batch](lists-of-reads.md). Stock clients' reads go to each owner as one list.
 - [Rounds that begin together](rounds-together.md). Where a Redis read waited once epochs were revealed at one moment.
 - [What a request costs, and what is left to cut](cheap-requests.md). Requests cost a tenth less, and long pipelines take turns.
-- [Stretched commit groups](stretched-commit-groups.md). Where appends are slow, an update takes half the packets.
-- [Reads and updates on full cores](requests-on-full-cores.md). The kernel is at its floor, and io_uring gains nothing.
+- [Stretched commit groups](stretched-commit-groups.md). Where appends are slow, an update takes fewer packets.
+- [Reads and updates on full cores](requests-on-full-cores.md). The kernel is at its floor, and io_uring gains nothing. Reads are held for 6 ms.
 - [A machine with slow wake-ups](slow-wake-ups.md). A machine on which the same build cost half as much again.
 - [The slowest updates](slow-updates.md). What the slowest updates wait for.
 - [The slowest hundredth at 1.5x to 2x](slowest-hundredth.md). The same near twice the load.

@@ -40,6 +40,17 @@ The simulator ran 68 nodes with 50,000 updates a second, and charged 75 µs for 
 **The first limits, 12 and 18 ms, were too high.** With them one run on that fleet sent 1,570 packets with data to servers, against 1,885, and part of that came from its fewer epochs. Its busy cores and its update median were unchanged. So most appends there take less than 12 ms. In the simulator those limits gave 2.42 packets at 7 ms.
 That run also had more stale reads, 93% against 70%. It had other changes too, and its controller stalled and was replaced in the measured time.
 
+**With the final limits the fleet gained far less than the simulator.** These are single runs on the same machines, whose hosts varied. The figures are of the median server.
+
+| build | epochs in the run | packets with data to servers, a second | bare acknowledgements to them | busy cores | update median, ms |
+| --- | --- | --- | --- | --- | --- |
+| `ec650aa08`, not stretched | 83 | 1,755 | 474 | 1.38 | 32.4 |
+| `9eabced0a`, not stretched | 81 | 1,629 | 446 | 1.39 | 32.6 |
+| `d4fafdca1`, stretched | 147 | 1,434 | 410 | 1.38 | 29.1 |
+
+So a server sent 12 to 18% fewer such packets, although it ran nearly twice the epochs. No cores were seen to be saved. Probably most appends there are quicker than 9 ms, but no run recorded their times.
+The last run's fresher reads are not this change's: its load generator had been mended, and the hosts may have been calmer.
+
 ## Options
 
 | option | why not |

@@ -46,7 +46,7 @@ public record ClientOptions(
                 Credentials.NONE,
                 null,
                 Duration.ofSeconds(10),
-                Duration.ofMillis(5),
+                Duration.ofMillis(6),
                 null,
                 null,
                 JobDirectory.MAIN);

@@ -7,10 +7,13 @@ import java.util.concurrent.Executor;
 /** Decides when the requests written to a client's links leave: at the end of the loop's turn, unless they are held. Event loop only. */
 final class Packets {
     /** The steps in a gathering period. */
-    static final int STEPS = 5;
+    static final int STEPS = 6;
 
     /** An update waits less than a read does, since it waits again at its node, for a commit group. */
     private static final int UPDATE_STEPS = 3;
+
+    /** On a link whose last request is older, the next is unlikely to be joined. */
+    private static final int RECENT_STEPS = 10;
 
     private static final long NOTHING_UNSENT = Long.MAX_VALUE;
 
@@ -54,7 +57,7 @@ final class Packets {
 
     /** A request is held only if its node asks for that, and if the link's last request was recent, so that another may well follow. */
     void written(Next packet) {
-        boolean held = inStep && packet.gathers && packet.writtenStep >= step - 2 * STEPS;
+        boolean held = inStep && packet.gathers && packet.writtenStep >= step - RECENT_STEPS;
         if (packet.dueStep == NOTHING_UNSENT) unsent.add(packet);
         packet.dueStep = Math.min(packet.dueStep, held ? heldFromStep + (isUpdate ? UPDATE_STEPS : STEPS) - 1 : step);
         packet.writtenStep = step;

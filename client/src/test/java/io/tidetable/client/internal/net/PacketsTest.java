@@ -17,11 +17,11 @@ class PacketsTest {
         steps(3, 1);
         packets.gather(link, true);
         assertThat(packets.anyGathers()).isTrue();
-        steps(10, 1);
+        steps(12, 1);
         packets.gather(link, false);
         assertThat(packets.anyGathers()).isFalse();
         steps(2, 1);
-        assertThat(sentAt).containsExactly(0L, 1L, 2L, 7L, 12L, 13L, 14L);
+        assertThat(sentAt).containsExactly(0L, 1L, 2L, 8L, 14L, 15L, 16L);
     }
 
     @Test
@@ -34,7 +34,7 @@ class PacketsTest {
         packets.endStep();
         step++;
         steps(4, 1);
-        assertThat(sentAt).containsExactly(0L, 5L);
+        assertThat(sentAt).containsExactly(0L, 6L);
     }
 
     @Test
