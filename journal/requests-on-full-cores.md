@@ -75,9 +75,11 @@ One crowded run tried three more variants, in four turns each. Its noise was as 
 | variant | the groups' p99 in each turn, ms | so |
 | --- | --- | --- |
 | as it was | 19, 24, 11, 16; and 7 to 17 in the variants that should not differ | |
-| the protocol thread has a slice of 0.4 ms, and so goes before the client loop when it wakes | 8, 6, 9, 7 | **It is worth a trial on a quiet machine.** All threads took less time in those turns, so the host may have been quicker then. |
+| the protocol thread has a slice of 0.4 ms, and so goes before the client loop when it wakes | 8, 6, 9, 7 | It looked like a large gain, but all threads took less time in those turns. |
 | batches of events wait for the protocol thread's next ordinary task, and a slice of tasks never grows | 8, 11, 23, 7 | The batches' checks took 0.054 cores against 0.067 in another run. |
 | the mover looks every 4 ms, not 2 | 7, 11, 10, 11 | It saves 0.03 cores. Its cost to epochs was not measured. |
+
+Two more runs at 2x tried those three on a machine that ran nothing else. Its host was slower, and both runs fell behind. **The short slice gained nothing there:** update p99 was 20.9, 21.9, 48.9 and 35.3 ms with it, and 21.2, 18.7, 36.9 and 34.8 without. The lazy batches saved no time, and the slower mover saved 0.05 to 0.07 cores of its own, but the workers got no more time.
 
 ## What stands in the way
 
