@@ -7,6 +7,7 @@ import io.tidetable.simulator.weather.Climate;
 import io.tidetable.simulator.weather.Kind;
 import io.tidetable.simulator.weather.Report;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,10 +54,16 @@ class WeatherTest {
     /** With more work than this, nearly all reads of a calm cluster are stale too. */
     @Test
     void andMakesSeveralTimesAsManyReadsStale() {
-        double calm = measure(Kind.CALM, "work=60").service().stalePercent();
+        assertThat(staleWhileBusy(Kind.STARVED_NODE)).isGreaterThan(2 * staleWhileBusy(Kind.CALM));
+    }
 
-        assertThat(measure(Kind.STARVED_NODE, "work=60").service().stalePercent())
-                .isGreaterThan(2 * calm);
+    /** Four seconds hold ten such epochs, and one long task doubles their stale reads. So this sums over several seeds. */
+    private static double staleWhileBusy(Kind kind) {
+        return IntStream.rangeClosed(1, 8)
+                .mapToObj(seed -> Climate.of(List.of("partitions=2", "work=60", "seed=" + seed)))
+                .mapToDouble(climate ->
+                        Weather.measure(5, 4, kind, climate).service().stalePercent())
+                .sum();
     }
 
     @Test
