@@ -40,7 +40,7 @@ The next tick came only after the commit, so the oldest read was two whole epoch
 
 With the first version, 30 such nodes had 5.1% stale reads in place of 7.9% under `kills`, and 33% in place of 40% under `pauses`. Five nodes with `work=40` had 1.2% in place of 1.1%. Those are single runs.
 
-On 68 two-core servers, each run took all of 1x for 60 s after a cold start. The oldest read is the median from the nodes' traces. No answer was wrong. **The hosts changed more from run to run than the builds differ,** and only the first two runs differ by early ticks alone.
+On [68 two-core servers](overlap-on-a-fleet.md), each run took all of 1x for 60 s after a cold start. The oldest read is the median from the nodes' traces. No answer was wrong. **The hosts changed more from run to run than the builds differ,** and only the first two runs differ by early ticks alone.
 
 | build, in the order of the runs | stale | median ms from tick to commit | oldest read | epochs with an early tick |
 | --- | --- | --- | --- | --- |
