@@ -100,3 +100,16 @@ The balancer now treats new speeds as it treats new weights. Its second way of m
 **The cost:** a machine that becomes twice as slow keeps its full share for about a minute, where 0.9.0 reacted within seconds. One that is three times as slow, or starved, is still fenced within seconds. Two tests wait longer for that reason.
 
 `NoisyMachinesTest` has 68 simulated nodes with the first row's noise for 90 s. It fails with the rules of 0.9.0. The simulator cannot show a gain, since its tasks do not queue for cores.
+
+## A plainly slow owner needs no trial
+
+The trial made two tests fail that demand relief for a slow owner within 30 s. Their limits were raised at first, and an independent check found that the tests had been right. They have their old limits again.
+An owner now gets its measured speed at once if its rounds took over twice the median's time in four samples in a row. No other owner's speed changes then.
+
+| attempt | result |
+| --- | --- |
+| A trial of four samples, if no owner's pace strays from its mean by a quarter | Five equal owners with spells of 20 s had 14.6 rounds and 6,311 moves in the model, as under 0.9.0. |
+| The same, but not within ten minutes of a change | 3.6 rounds and 1,042 moves. But the simulated cluster's healthy owners waver by a half, so its test still failed. |
+| **Twice the median four times in a row, but not within ten minutes of a change** | Chosen. Both tests pass. |
+
+In the model, equal machines with spells of 2 s still make no move, and the slowest owner's times stay within 3 ms of the table above. **The cost shows with spells of 20 s,** which nothing can tell from a lasting difference within 30 s. There, 5, 68 and 300 owners had 946, 157 and 165 moves in ten minutes, against 643, 88 and 152 with the trial alone.

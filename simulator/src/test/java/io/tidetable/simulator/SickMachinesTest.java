@@ -229,7 +229,7 @@ class SickMachinesTest extends SettlingScript {
         world.dice.endLongDelays();
         world.servers.forEach(server -> server.handicaps.workSlowdown = server.equals(node) ? 700 : 300);
         within(
-                80,
+                30,
                 () -> owned(node) < 5
                         && status().problems().stream().anyMatch(line -> line.contains(node.name + " has been slow")));
         assertThat(fencings()).isEmpty();

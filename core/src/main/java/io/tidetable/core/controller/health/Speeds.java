@@ -26,8 +26,16 @@ public final class Speeds {
     /** A sample covers so many check periods. */
     private static final int SAMPLE_CHECK_PERIODS = 4;
 
-    /** Together they cover about a minute. A shorter trial mistakes a host's slow spell for a slow machine. */
+    /** Together they cover about a minute. Amid noise, a shorter trial mistakes a host's slow spell for a slow machine. */
     private static final int SAMPLES = 16;
+
+    /** An owner needs no trial if its rounds took {@link #PLAIN_FACTOR} times too long in so many samples in a row. */
+    private static final int PLAIN_SAMPLES = 4;
+
+    private static final double PLAIN_FACTOR = 2;
+
+    /** A long spell of noise looks like that too. So for this many samples after any change, only a trial counts. */
+    private static final int REST_SAMPLES = 150;
 
     /** New speeds must shorten the slowest owner's rounds by this factor, in the median sample of their trial. */
     private static final double WORTH_FACTOR = 1.15;
@@ -58,6 +66,7 @@ public final class Speeds {
 
     private final long sampleNanos;
     private long sampledNanos;
+    private long samplesSinceChange = REST_SAMPLES;
     private boolean changed;
 
     Speeds(Tuning tuning) {
@@ -91,29 +100,43 @@ public final class Speeds {
         samples.add(new Sample(meanPaces(epochs), epochs.stream().anyMatch(Sample::busy)));
         epochs.clear();
         if (samples.size() > SAMPLES) samples.removeFirst();
-        if (samples.size() == SAMPLES) review();
+        if (++samplesSinceChange > REST_SAMPLES && samples.size() >= PLAIN_SAMPLES) adopt(plainlySlow());
+        if (samples.size() == SAMPLES) adopt(reviewed());
         speeds.keySet().retainAll(Set.copyOf(members));
     }
 
-    private void review() {
-        Map<Peer, Double> before = Map.copyOf(speeds);
-        Map<Peer, Double> suggested = suggestedBy(samples.subList(0, SAMPLES / 2));
+    /** The speeds that a full set of samples calls for. Owners that it leaves out keep theirs. */
+    private Map<Peer, Double> reviewed() {
         Map<Peer, Double> measured = suggestedBy(samples);
+        if (passTrial(suggestedBy(samples.subList(0, SAMPLES / 2)))) return measured;
         // Rounds that are too short to measure need no sharing out.
-        if (samples.stream().allMatch(sample -> sample.paces.isEmpty())) speeds.clear();
-        else if (passTrial(suggested)) speeds.putAll(measured);
-        else {
-            List<Map<Peer, Double>> bySample =
-                    samples.stream().map(sample -> suggestedBy(List.of(sample))).toList();
-            speeds.replaceAll((owner, speed) ->
-                    bySample.stream().allMatch(each -> each.getOrDefault(owner, 0.0) > RECOVERY_FACTOR * speed)
-                            ? measured.getOrDefault(owner, speed)
-                            : speed);
-        }
-        if (speeds.equals(before)) return;
+        if (measured.isEmpty()) return speeds.keySet().stream().collect(Collectors.toMap(owner -> owner, _ -> 1.0));
+        List<Map<Peer, Double>> bySample =
+                samples.stream().map(sample -> suggestedBy(List.of(sample))).toList();
+        measured.keySet()
+                .removeIf(owner -> !bySample.stream()
+                        .allMatch(each -> each.getOrDefault(owner, 0.0) > RECOVERY_FACTOR * of(owner)));
+        return measured;
+    }
+
+    private void adopt(Map<Peer, Double> newSpeeds) {
+        if (newSpeeds.entrySet().stream().allMatch(speed -> speed.getValue() == of(speed.getKey()))) return;
+        speeds.putAll(newSpeeds);
         changed = true;
+        samplesSinceChange = 0;
         // The next trial needs samples that had no part in these speeds.
         samples.clear();
+    }
+
+    private Map<Peer, Double> plainlySlow() {
+        List<Sample> latest = samples.subList(samples.size() - PLAIN_SAMPLES, samples.size());
+        Map<Peer, Double> slow = suggestedBy(latest);
+        slow.keySet().removeIf(owner -> !latest.stream().allMatch(sample -> isPlainlySlow(owner, sample)));
+        return slow;
+    }
+
+    private boolean isPlainlySlow(Peer owner, Sample sample) {
+        return sample.busy && of(owner) * sample.paces.getOrDefault(owner, 0.0) > PLAIN_FACTOR;
     }
 
     /** The fastest quarter get full shares, so that one very fast machine does not get most of the rows. */

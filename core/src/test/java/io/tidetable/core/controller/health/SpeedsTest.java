@@ -71,7 +71,7 @@ class SpeedsTest {
     @Test
     void aMachineThatHasRecoveredGetsItsWorkBack() {
         slowness[0] = 4;
-        assertThat(roundsOfMovesIn(70, true)).isPositive();
+        assertThat(roundsOfMovesIn(30, true)).isPositive();
         assertThat(speeds.of(owners.getFirst())).isLessThan(0.4);
         slowness[0] = 1;
         roundsOfMovesIn(100, true);
