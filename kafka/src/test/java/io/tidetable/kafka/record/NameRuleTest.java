@@ -134,9 +134,21 @@ class NameRuleTest {
         var rule = new NameRule(settings());
         assertThat(lettersAmong(rule, 100, "id price", "id price", "id")).isZero();
 
-        assertThat(lettersAmong(rule, 10, "id locale", "id price locale")).isZero();
+        assertThat(lettersInOneFetch(rule, 10, "id locale", "id price locale")).isZero();
         assertThat(lettersAmong(rule, 1, "id locale")).isZero();
-        assertThat(lettersAmong(rule, 10, "id reason", "id reason", "id price")).isZero();
+        assertThat(lettersInOneFetch(rule, 10, "id reason", "id reason", "id price"))
+                .isZero();
+    }
+
+    @Test
+    void withoutLookingAheadANewNameMakesLettersOnlyUntilTheFieldComesAgain() {
+        settings = List.of("missing=price");
+        var rule = new NameRule(settings());
+        assertThat(lettersAmong(rule, 100, "id price", "id price", "id")).isZero();
+
+        assertThat(lettersAmong(rule, 500, "id price locale", "id locale")).isZero();
+        assertThat(lettersAmong(rule, 500, "id reason", "id reason", "id price"))
+                .isEqualTo(2);
     }
 
     /** The README lists this. Such records look like those of a new kind of event. */
@@ -149,8 +161,15 @@ class NameRuleTest {
         assertThatThrownBy(() -> assertThat(letters).isEqualTo(10)).isInstanceOf(AssertionError.class);
     }
 
-    /** The records come in one fetch. */
+    /** Each record comes in a fetch of its own, so the rule cannot look ahead. */
     private long lettersAmong(NameRule rule, int turns, String... records) {
+        return Collections.nCopies(turns, List.of(records)).stream()
+                .flatMap(List::stream)
+                .mapToLong(names -> lettersInOneFetch(rule, 1, names))
+                .sum();
+    }
+
+    private long lettersInOneFetch(NameRule rule, int turns, String... records) {
         var decoder = decoder();
         var fetched = Collections.nCopies(turns, List.of(records)).stream()
                 .flatMap(List::stream)
