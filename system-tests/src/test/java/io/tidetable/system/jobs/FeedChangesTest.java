@@ -74,7 +74,7 @@ class FeedChangesTest {
         Teams.add(client, "raised", 1);
         awaitSums("changed", Map.of("same", 1L, "raised", 1L, "gone", 1L));
         awaitSums("banned", Map.of("same", 1L, "raised", 1L));
-        teams.run("job", "pause", "down").json();
+        teams.run("job", "pause", "down", "--updates").json();
         Teams.add(client, "raised", 2);
         teams.run("update", "levels", "gone", "--delete").json();
         teams.run("backup", folder.resolve("backups")).json();
