@@ -18,7 +18,7 @@ Found by a model that tried the manual's stated exceptions in 0.9.0.
 **Traps:**
 
 - A resend before the job is mended makes a new letter with a new epoch, which would look newer than `cancelled`. So the new key ends with the first failure's epoch.
-- Of several letters of one row, the first would make the row look newer to the second. So the row is judged as it was before the epoch's first resent record.
+- Of several letters of one row, the first would make the row look newer to the second. So the row was judged as it was before the epoch's first resent record. That [was wrong too](resent-letter-undoes-newer-letter.md).
 - The twin of a combining stage is ordered. It must not turn on the ranks of `StreamOrder`, which would slow every event of the job.
 
 **Cost:** one more test of a field for each record that a job emits. The check errs towards the flag: a write in the epoch of the failure counts, as does a fold that wrote before it threw, a restart that loaded the row, or an earlier batch of the same resend. A combining stage folds resent records one by one.

@@ -30,6 +30,7 @@ class OvertakenLettersTest {
     private boolean mended;
     private boolean onlyCounts;
     private boolean inEventTime;
+    private boolean checksOldState;
     private final Job job = job -> {
         var states = job.source("states");
         var order = states.key("order");
@@ -65,6 +66,7 @@ class OvertakenLettersTest {
             keyed = keyed.inEventTime(states.eventTime(at, Duration.ZERO).waitForStreams(Duration.ZERO), at);
         keyed.fold("track", orders, (event, row, context) -> {
             check.accept(event);
+            if (checksOldState && !row.get(last).matches("[a-z]*")) throw new IllegalArgumentException();
             row.set(events, row.get(events) + 1);
             row.set(share, row.get(share) + context.random().nextDouble());
             if (event.get(state).equals("purged")) row.delete();
@@ -121,6 +123,16 @@ class OvertakenLettersTest {
     }
 
     @Test
+    void aFoldThatOnlyChecksTheOldValueStillOverwritesIt() {
+        checksOldState = true;
+        start("placed", "packed", "cancelled");
+        mended = true;
+        DeadLetterTest.resend(rig).commit();
+
+        assertThat(causes()).containsExactly(Resent.OVERTAKEN + "overwrite its 'state'");
+    }
+
+    @Test
     void sumsGoThroughWhateverHasComeSince() {
         onlyCounts = true;
         start("placed", "packed", "cancelled");
@@ -141,6 +153,17 @@ class OvertakenLettersTest {
         assertThat(row()).startsWith("refunded", 3L);
         assertThat(causes())
                 .containsExactlyInAnyOrder(Resent.OVERTAKEN + "overwrite its 'state'", Resent.OVERTAKEN + "delete it");
+    }
+
+    @Test
+    void aLateRecordDoesNotOverwriteAnotherLateOne() {
+        inEventTime = true;
+        start("placed", "cancelled", "refunded");
+        rig.send("states", Packing.pack("o2", "paid", 1L), Packing.pack("o2", "placed", 0L))
+                .commit();
+        DeadLetterTest.resend(rig).commit();
+
+        assertThat(causes()).containsExactly(Resent.OVERTAKEN + "overwrite its 'state'");
     }
 
     /** The README lists this. A deleted row leaves no trace. */

@@ -206,6 +206,8 @@ public final class ResendCommand extends OneJobCommand {
                 .toList();
         for (List<DeadLetter> ofOrigin : byOrigin(due))
             if (!pending.marks.announce(client, ofOrigin.getLast())) return false;
+        if (!pending.marks.hasForeignLetters())
+            due = due.stream().sorted(DeadLetter.BY_FIRST_FAILURE).toList();
 
         var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE), BatchKind.RESENT_LETTERS);
         ResendStream stream = pending.stream;

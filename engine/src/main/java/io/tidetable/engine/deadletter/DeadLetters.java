@@ -31,6 +31,11 @@ public final class DeadLetters {
     /** As {@link #KEY_VERSION}, for a firing that leaves a {@link FailureMark}. */
     private static final int MARKED_KEY_VERSION = 2;
 
+    /** How much of its queue the key of a record that has failed again keeps. The epoch takes the version's other bits. */
+    private static final int QUEUE_BITS = 24;
+
+    private static final long QUEUE_MASK = (1L << QUEUE_BITS) - 1;
+
     private final BitSet leavesMark = new BitSet();
     private final Slots letter;
     private final Buffer packed = new Buffer();
@@ -78,17 +83,18 @@ public final class DeadLetters {
         long version = letter.number(time);
         if (version == KEY_VERSION) key += "-" + task.timeMillis;
         if (version == MARKED_KEY_VERSION) key += "-" + task.timeMillis + FailureMark.LETTER_SUFFIX;
-        if (version < 0) key += "-" + task.timeMillis + "-" + ~version;
+        if (version < 0) key += "-" + task.timeMillis + "-" + (~version >>> QUEUE_BITS) + "-" + (~version & QUEUE_MASK);
         letter.setNumber(time, task.timeMillis);
         return key.getBytes(StandardCharsets.UTF_8);
     }
 
     /**
-     * Has the last letter's key name the epoch of its record's first failure, so that failing again does not make the record look newer.
-     * The complement of that epoch stands for the key's version.
+     * Has the last letter's key name the epoch of its record's first failure and its queue, so that failing again does not make the
+     * record look newer. The complement of those two stands for the key's version.
      */
     public Slots again(ResentFold.Origin origin) {
-        letter.setNumber(letter.shape().slot(Catalogs.TIME), ~origin.failedEpoch());
+        long epoch = origin.failedEpoch() <= Long.MAX_VALUE >>> QUEUE_BITS ? origin.failedEpoch() : 0;
+        letter.setNumber(letter.shape().slot(Catalogs.TIME), ~(epoch << QUEUE_BITS | (origin.queue() & QUEUE_MASK)));
         return letter;
     }
 

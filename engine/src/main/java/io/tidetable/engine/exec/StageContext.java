@@ -14,12 +14,12 @@ import io.tidetable.engine.join.JoinFolds;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.ResentFold;
 import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.task.ResentRows;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.task.TaskTimers;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness, JoinFolds.Scratch {
     private final KeyedFlow.@Nullable Fold fold;
     private final int key;
+    private final int table;
     private final Shuffle shuffle;
     private final Sums sums;
     private final HeapBudget heap;
@@ -38,7 +39,7 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     private long timeMillis;
     private boolean replaying;
     private @Nullable TaskTimers timers;
-    private @Nullable Map<TaskState.RowName, Long> writtenBeforeResend;
+    private @Nullable ResentRows resentRows;
     private long seed;
     private @Nullable Throwable failure;
     private @Nullable Slots spare;
@@ -47,6 +48,7 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         super(new Slots(stage.emits(), sums), stage.then(), plan, shuffle);
         this.fold = stage.fold() instanceof ResentFold(Plan.Stage own) ? new ResentRecords(own, shuffle) : stage.fold();
         this.key = stage.key();
+        this.table = stage.table();
         this.shuffle = shuffle;
         this.sums = sums;
         this.heap = heap;
@@ -57,7 +59,8 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         timeMillis = task.timeMillis;
         replaying = task.replaying;
         timers = task.timers;
-        if (fold instanceof ResentRecords) writtenBeforeResend = replaying ? null : task.writtenBeforeResend();
+        if (fold instanceof ResentRecords && !replaying && task.resentRows == null) task.resentRows = new ResentRows();
+        resentRows = task.resentRows;
         return this;
     }
 
@@ -78,6 +81,8 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         } catch (Throwable e) {
             if (failure == null) failure = e;
         }
+        if (resentRows != null && !(fold instanceof ResentRecords) && row.isWritten())
+            resentRows.writtenLive(table, row, epoch);
         Throwable overflow = sums.takeOverflow();
         Throwable thrown = heap.takeFailure(failure);
         if (thrown == null) return overflow;
@@ -85,9 +90,9 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         return thrown;
     }
 
-    /** As {@link TaskState#writtenBeforeResend}, in a live epoch of a twin stage. */
-    Optional<Map<TaskState.RowName, Long>> writtenBeforeResend() {
-        return Optional.ofNullable(writtenBeforeResend);
+    /** For a twin stage. None in a replay. */
+    Optional<ResentRows.Writers> writersOf(RowEditor row) {
+        return Optional.ofNullable(resentRows).map(rows -> rows.writersOf(table, row));
     }
 
     /** Inside an attempt that has yet to write: runs that work on the open row, to no effect. */

@@ -17,24 +17,38 @@ import java.util.List;
  */
 public record ResentFold(Plan.Stage own) implements KeyedFlow.Fold {
     /** The positions of the wrapper's fields. */
-    public static final int KEY = 0, FAILED_EPOCH = 1, OUT_OF_ORDER = 2, RECORD = 3;
+    public static final int KEY = 0, FAILED_EPOCH = 1, QUEUE = 2, OUT_OF_ORDER = 3, RECORD = 4;
 
     private static final List<Catalog.Field> FIELDS = List.of(
             field("key", FieldType.BYTES, Limits.KEY_BYTES),
             field("failed_epoch", FieldType.INTEGER, 0),
+            field("queue", FieldType.INTEGER, 0),
             field("out_of_order", FieldType.INTEGER, 0),
             field("record", FieldType.BYTES, Limits.EVENT_BYTES));
 
     /**
      * What goes with every record that is made of a resent letter.
      *
-     * @param failedEpoch a row that has been written in this epoch or later may hold something newer than the record
+     * @param failedEpoch a row that has been written in this epoch or later may hold something newer than the record. 0 if the record's age is not known.
+     * @param queue the same for letters that are resent in the order in which their records first came
      * @param outOfOrder whether the user accepts that the record undoes that
      */
-    public record Origin(long failedEpoch, boolean outOfOrder) {
+    public record Origin(long failedEpoch, long queue, boolean outOfOrder) {
         public static Origin of(Slots wrapper) {
             Shape shape = wrapper.shape();
-            return new Origin(wrapper.number(shape.slot(FAILED_EPOCH)), wrapper.number(shape.slot(OUT_OF_ORDER)) != 0);
+            return new Origin(
+                    wrapper.number(shape.slot(FAILED_EPOCH)),
+                    wrapper.number(shape.slot(QUEUE)),
+                    wrapper.number(shape.slot(OUT_OF_ORDER)) != 0);
+        }
+
+        public boolean failedBefore(Origin other) {
+            return failedEpoch > 0 && failedEpoch < other.failedEpoch;
+        }
+
+        /** Whether its record is known to be no newer than that of the other, which is folded after it. */
+        public boolean precedes(Origin other) {
+            return failedBefore(other) || (failedEpoch == other.failedEpoch && queue == other.queue);
         }
 
         /** Fills the wrapper with a record's key and its packed form. */
@@ -42,6 +56,7 @@ public record ResentFold(Plan.Stage own) implements KeyedFlow.Fold {
             Shape shape = wrapper.shape();
             wrapper.clear().setRun(shape.slot(KEY), key, 0, key.length);
             wrapper.setNumber(shape.slot(FAILED_EPOCH), failedEpoch);
+            wrapper.setNumber(shape.slot(QUEUE), queue);
             wrapper.setNumber(shape.slot(OUT_OF_ORDER), outOfOrder ? 1 : 0);
             wrapper.setRun(shape.slot(RECORD), record, 0, record.length);
             return wrapper;

@@ -1,5 +1,6 @@
 package io.tidetable.engine.read;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Reach;
@@ -105,11 +106,15 @@ final class ResentLetters {
                 || (retries.containsKey(taker.source) && !FailureMark.wasLeftBy(letter.key()));
     }
 
-    /** None before the revised rules. A record that was late had been overtaken before it failed. */
+    /** None before the revised rules. A record that was late had been overtaken before it failed, perhaps by another late one. */
     Optional<ResentFold.Origin> originOf(Resent letter) {
         if (!plan.revisedRules()) return Optional.empty();
-        long failedEpoch = holdingStages.contains(letter.stage()) ? 0 : letter.failedEpoch();
-        return Optional.of(new ResentFold.Origin(failedEpoch, letter.outOfOrder()));
+        var hash = Hashing.komihash5_0();
+        return Optional.of(
+                holdingStages.contains(letter.stage())
+                        ? new ResentFold.Origin(0, hash.hashBytesToLong(letter.key()), letter.outOfOrder())
+                        : new ResentFold.Origin(
+                                letter.failedEpoch(), hash.hashCharsToLong(letter.queue()), letter.outOfOrder()));
     }
 
     /** The stage that takes the letter in place of its source, if it is a firing whose order the user has accepted. */

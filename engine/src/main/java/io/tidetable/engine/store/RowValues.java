@@ -3,6 +3,7 @@ package io.tidetable.engine.store;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -31,7 +32,7 @@ public final class RowValues {
         return offset < row.fixedBytes ? Memory.read(row.fields + offset, width) : new byte[width];
     }
 
-    /** Gives the field some other value. Of a vector it alters only the first element that differs from those bytes. */
+    /** Gives the field some other value. Of a vector it alters only the elements that differ from those bytes. */
     public static void alter(RowEditor row, int position, byte[] differing) {
         byte[] old = at(row, position);
         Catalog.Field field = row.layout.shape.field(position);
@@ -42,10 +43,9 @@ public final class RowValues {
             case BOOLEAN -> old[0] ^= 1;
             case CHOICE ->
                 value.putInt(0, (value.getInt(0) + 1) % field.choices().size());
-            case FLOATS -> {
-                int at = Arrays.mismatch(old, differing) & -Float.BYTES;
-                value.putFloat(at, 2 * Math.abs(value.getFloat(at)) + 1);
-            }
+            case FLOATS ->
+                changedElements(old.clone(), differing)
+                        .forEach(at -> value.putFloat(at, 2 * Math.abs(value.getFloat(at)) + 1));
             case STRING, BYTES -> {
                 byte[] longer = Arrays.copyOf(old, old.length + 1);
                 longer[old.length] = '~';
@@ -55,5 +55,23 @@ public final class RowValues {
         }
         long to = row.writable(row.layout.offset(position), old.length);
         for (int i = 0; i < old.length; i++) Memory.putByte(to + i, old[i]);
+    }
+
+    /** Whether the field has that result again. For a vector, one of the elements in which the result differs from the old value is enough. */
+    public static boolean repeatsAChange(RowEditor row, int position, byte[] old, byte[] result) {
+        byte[] now = at(row, position);
+        return row.layout.shape.field(position).type() == FieldType.FLOATS
+                ? changedElements(old, result).anyMatch(at -> sameElement(now, result, at))
+                : Arrays.equals(now, result);
+    }
+
+    /** Their offsets in bytes. */
+    private static IntStream changedElements(byte[] old, byte[] result) {
+        return IntStream.iterate(0, at -> at < old.length, at -> at + Float.BYTES)
+                .filter(at -> !sameElement(old, result, at));
+    }
+
+    private static boolean sameElement(byte[] one, byte[] other, int at) {
+        return Arrays.equals(one, at, at + Float.BYTES, other, at, at + Float.BYTES);
     }
 }

@@ -74,7 +74,8 @@ public final class TaskState {
 
     final UnshownFigures unshown = new UnshownFigures();
 
-    private @Nullable Map<RowName, Long> writtenBeforeResend;
+    /** Only in a live epoch, from its first resent record on. */
+    public @Nullable ResentRows resentRows;
 
     public TaskState(Program.Task task, long epoch, long timeMillis, Mode mode, int tables) {
         this.partition = (Partition) task.rows();
@@ -91,11 +92,5 @@ public final class TaskState {
         List<Long> list = new ArrayList<>(digests.length);
         for (long digest : digests) list.add(digest);
         return list;
-    }
-
-    /** For the rows that resent records have reached in this epoch: the epoch of the last write before the first of those, or -1 if there was no row. */
-    public Map<RowName, Long> writtenBeforeResend() {
-        if (writtenBeforeResend == null) writtenBeforeResend = new HashMap<>();
-        return writtenBeforeResend;
     }
 }

@@ -40,6 +40,10 @@ public record DeadLetter(
             .thenComparing(DeadLetter::place, LetterPlace.ORDER)
             .thenComparing(DeadLetter::identity);
 
+    /** For letters of one cluster. One that has failed again goes where its record first failed, if that is known. */
+    public static final Comparator<DeadLetter> BY_FIRST_FAILURE =
+            Comparator.comparingLong(DeadLetter::firstEpoch).thenComparing(OLDEST_FIRST);
+
     private static final int SCAN_THREADS = 8;
 
     /** Visits those of one stage, or all, one at a time. */
@@ -73,6 +77,11 @@ public record DeadLetter(
     public // It wraps the whole of its array.
     String key() {
         return new String(identity.array(), StandardCharsets.UTF_8);
+    }
+
+    private long firstEpoch() {
+        long first = Resent.failedEpoch(key());
+        return first == 0 ? place.epoch() : first;
     }
 
     /** Whether it holds a {@link KeptRecord}, and not a packed event. */

@@ -30,8 +30,12 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
     /** Added to the kind's ordinal. */
     private static final int OUT_OF_ORDER = 64, FOREIGN = 32;
 
-    /** A partition, an epoch, a count, and perhaps a time. If the record was resent and failed again, the epoch of its first failure follows. */
-    private static final Pattern KEY = Pattern.compile("\\d+-(\\d{1,18})-\\d+(?:-\\d+-(\\d{1,18}))?");
+    /**
+     * A partition, an epoch, a count, and perhaps a time. If the record was resent and failed again, the epoch of its first failure follows,
+     * and a hash of the {@link #queue} that it was resent from.
+     */
+    private static final Pattern KEY =
+            Pattern.compile("(?<partition>\\d+)-(?<epoch>\\d{1,18})-\\d+(?:-\\d+-(?<first>\\d{1,18})-(?<queue>\\d+))?");
 
     /** The one stream that carries letters which are sent again. */
     public static final String STREAM = Catalog.RESEND_PREFIX + "again";
@@ -66,9 +70,26 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
 
     /** The epoch in which the record first failed, or 0 if that is not known. */
     public long failedEpoch() {
-        Matcher parts = KEY.matcher(new String(key, StandardCharsets.UTF_8));
-        if (foreign || !parts.lookingAt()) return 0;
-        return Long.parseLong(parts.group(parts.group(2) == null ? 1 : 2));
+        return foreign ? 0 : failedEpoch(new String(key, StandardCharsets.UTF_8));
+    }
+
+    /** The same, for the letter with that key in the cluster that made it. */
+    public static long failedEpoch(String key) {
+        Matcher parts = KEY.matcher(key);
+        if (!parts.lookingAt()) return 0;
+        return Long.parseLong(parts.group(parts.group("first") == null ? "epoch" : "first"));
+    }
+
+    /**
+     * Names the letters among which this one's place is known: those that one stage made in one epoch and partition. For a read task's
+     * letters the partition does not matter, since their offsets give their order.
+     */
+    public String queue() {
+        String name = new String(key, StandardCharsets.UTF_8);
+        Matcher parts = KEY.matcher(name);
+        if (!parts.lookingAt()) return name;
+        String partition = isReading(stage) ? "" : parts.group("partition");
+        return String.join("\n", stage, source, parts.group("epoch"), partition, parts.group("queue"));
     }
 
     /** Whether a letter of that stage failed in a read task, after its sender had packed it. */
