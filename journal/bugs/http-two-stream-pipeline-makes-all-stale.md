@@ -30,4 +30,6 @@ The same 60 posts now take 0.2 s, and none of 36 reads is stale. None of 20 pair
 - Each change of stream is a read task of its own.
 - A post behind one that the cluster refuses, as for a gap, waits until it is turned back. Later posts of its stream may then meet a gap, and take an epoch each. Twenty posts with one such gap took 5.5 s, and 0.9 s without it, on an overloaded machine. Such a wait makes reads stale.
 
+**Later:** the manifest orders each round alone, so this fix [reversed some posts](pipelined-posts-to-two-sources-reversed.md). Those wait again.
+
 **Tests:** `PipelinedPostsTest`, `ManifestTest`, and `PredecessorsTest` with the mutants `fold-before-predecessors` and `wait-for-predecessors-for-good`. The first mutant survived the test's first form, which compared a field that scripted events never write. The simulator's seeds send no batch with predecessors.

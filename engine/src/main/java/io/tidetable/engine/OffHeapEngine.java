@@ -24,6 +24,7 @@ import io.tidetable.engine.guard.Watchdog;
 import io.tidetable.engine.jar.JarLoader;
 import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.engine.memory.NativeBlocks;
+import io.tidetable.engine.plan.Overtakers;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.shuffle.BlockSplitter;
 import io.tidetable.engine.spill.SpillSizes;
@@ -34,6 +35,7 @@ import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.catalog.Overtaking;
 import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.List;
 import java.util.function.Function;
@@ -110,12 +112,12 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     private static Catalog catalogOf(Definition definition, @Nullable Catalog previous) {
         Catalog declared = DeclaredOrder.deploy(definition, previous).withDuties(Duties.of(definition));
-        if (!RevisedRules.holdIn(declared)
-                || declared.declarations().waitingOrder().isEmpty())
-            return DeclaredFill.withReaches(declared, () -> Planner.plan(definition, declared));
-        // A definition can be planned only once.
         Plan plan = Planner.plan(definition, declared);
-        return AddedClocks.noted(DeclaredFill.withReaches(declared, () -> plan), plan);
+        Catalog planned = Overtaking.noted(DeclaredFill.withReaches(declared, plan), Overtakers.of(plan));
+        return RevisedRules.holdIn(declared)
+                        && !declared.declarations().waitingOrder().isEmpty()
+                ? AddedClocks.noted(planned, plan)
+                : planned;
     }
 
     @Override

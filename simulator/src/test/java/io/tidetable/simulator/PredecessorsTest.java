@@ -3,9 +3,16 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
 import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
-import io.tidetable.simulator.job.Tokens;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -21,6 +28,10 @@ class PredecessorsTest extends Script {
 
     /** Their names descend, so that they are posted against the usual order. */
     private static final List<String> STREAMS = List.of("web", "tv", "app");
+
+    PredecessorsTest() {
+        super(Mode.FAULTS, Extra.NONE, PredecessorsTest::keepTrails, setup(5, 5, 2, false));
+    }
 
     @BeforeEach
     void begin() {
@@ -47,12 +58,37 @@ class PredecessorsTest extends Script {
     }
 
     @Test
+    void postsOfOneStreamDoNotShareAnEpochOnceADeployLetsThemOvertake() {
+        ask(leader(), new AdminRequest.Deploy(0, LedgerJob.version(2)));
+        List<List<Reply>> replies = IntStream.range(0, POSTS)
+                .mapToObj(n -> ask(leader(), post("web", n, "together", 2 + n, after("web", n))))
+                .toList();
+        within(15, () -> replies.stream().noneMatch(List::isEmpty));
+
+        for (int n = 0; n < POSTS; n++)
+            assertThat(answer(leader(), post("app", n, "apart", 2 + n))).isInstanceOf(Reply.Committed.class);
+        assertThat(trail("together")).isNotZero().isEqualTo(trail("apart"));
+    }
+
+    @Test
+    void postsOfOneStreamShareAnEpochIfTheyCannotOvertake() {
+        List<List<Reply>> replies = IntStream.range(0, POSTS)
+                .mapToObj(n -> ask(leader(), post("web", n, "a", 2, after("web", n))))
+                .toList();
+        within(5, () -> replies.stream().noneMatch(List::isEmpty));
+
+        assertThat(replies)
+                .extracting(reply -> ((Reply.Committed) reply.getFirst()).epoch())
+                .containsOnly(state.committed());
+    }
+
+    @Test
     void aPostWhosePredecessorDoesNotComeIsTurnedBackAndNotApplied() {
         var refused = (Reply.Refused) answer(leader(), post("app", 0, "a", 2, after("web", 1)));
         assertThat(refused.reason()).isEqualTo(Refusal.BUSY);
         assertThat(answer(leader(), post("web", 0, "a", 2))).isInstanceOf(Reply.Committed.class);
         world.timeline.runFor(2 * SECOND);
-        assertThat(state.stream(new StreamId(move(0).source(), "app")).next()).isZero();
+        assertThat(state.stream(new StreamId(notes(), "app")).next()).isZero();
 
         assertThat(answer(leader(), post("app", 0, "a", 2, after("web", 1)))).isInstanceOf(Reply.Committed.class);
     }
@@ -75,22 +111,46 @@ class PredecessorsTest extends Script {
     }
 
     private Predecessor after(String stream, long to) {
-        return new Predecessor(move(0).source(), stream, to);
+        return new Predecessor(notes(), stream, to);
+    }
+
+    private int notes() {
+        return state.job().catalog().sourceIndex("notes");
     }
 
     private Request.Produce post(String stream, long offset, String account, long amount, Predecessor... after) {
-        byte[] event = Ledger.event(
-                Tokens.text((int) amount),
-                new Ledger.Key(Ledger.ACCOUNTS, account),
-                new Ledger.Key(Ledger.TARGETS, account),
-                amount);
-        var batch = new Request.Produce(0, 0, move(0).source(), stream, offset, offset + 1, 1, event).asStandalone();
+        var key = new Ledger.Key(Ledger.ACCOUNTS, account);
+        byte[] event = Ledger.event("id", key, key, amount);
+        var batch = new Request.Produce(0, 0, notes(), stream, offset, offset + 1, 1, event).asStandalone();
         return batch.with(batch.options().following(List.of(after)));
     }
 
-    /** It depends on the order of the account's events in both stages. */
+    /** It depends on the order of the account's events in all stages. */
     private long trail(String account) {
-        var row = (Reply.Row) read(new Ledger.Key(Ledger.TARGETS, account), state.committed());
-        return Ledger.row(row.row(), 0, row.row().length)[Ledger.TRAIL];
+        var row = (Reply.Row)
+                read(new Ledger.Key(state.job().catalog().tableIndex("trails"), account), state.committed());
+        return Ledger.row(row.row(), 0, row.row().length)[0];
+    }
+
+    /** Two rounds. In version 2 both write the trail, so a later event would overtake an earlier one of its epoch. */
+    private static void keepTrails(JobBuilder job) {
+        Source notes = job.source("notes");
+        notes.key("id");
+        StringField account = notes.key("account");
+        StringField target = notes.key("target");
+        IntegerField amount = notes.integer("amount");
+        Table trails = job.table("trails");
+        IntegerField trail = trails.integer("trail");
+        Table senders = job.table("senders");
+        IntegerField last = senders.integer("last");
+        notes.keyBy(account)
+                .fold("send", senders, (note, row, context) -> {
+                    row.set(last, note.get(amount));
+                    context.emit(note);
+                })
+                .keyBy(target)
+                .fold("note", trails, (note, row, _) -> row.set(trail, row.get(trail) * 3 + note.get(amount)));
+        if (job.intParameter("version", 1) == 2)
+            notes.keyBy(target).fold("double", trails, (_, row, _) -> row.set(trail, row.get(trail) * 2));
     }
 }

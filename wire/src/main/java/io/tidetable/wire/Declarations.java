@@ -36,6 +36,8 @@ import java.util.TreeSet;
  * @param revisedRules whether the built-in folds follow the {@link io.tidetable.wire.upgrade.RevisedRules}
  * @param awaitedClocks by table in event time. Only the revised rules record them.
  * @param guardedStages the stages in event time that may not read their table's windows. Only the revised rules record them.
+ * @param overtakers by source: the sources that {@linkplain io.tidetable.wire.catalog.Overtaking may overtake} it. Only the revised rules
+ *     record them.
  */
 public record Declarations(
         List<String> order,
@@ -55,7 +57,8 @@ public record Declarations(
         @Since(Format.V8) Derivations derivations,
         @Since(Format.V9) boolean revisedRules,
         @Since(Format.V9) Map<String, List<AwaitedClock>> awaitedClocks,
-        @Since(Format.V9) List<String> guardedStages) {
+        @Since(Format.V9) List<String> guardedStages,
+        @Since(Format.V9) Map<String, List<String>> overtakers) {
     public static final Declarations NONE = new Declarations(
             List.of(),
             0,
@@ -74,7 +77,8 @@ public record Declarations(
             Derivations.NONE,
             false,
             Map.of(),
-            List.of());
+            List.of(),
+            Map.of());
 
     /** A backup has these as JSON, and one of an earlier release lacks these members. */
     public Declarations {
@@ -83,6 +87,7 @@ public record Declarations(
         windowFields = Objects.requireNonNullElse(windowFields, Map.of());
         guardedStages = Objects.requireNonNullElse(guardedStages, List.of());
         awaitedClocks = Objects.requireNonNullElse(awaitedClocks, Map.of());
+        overtakers = Objects.requireNonNullElse(overtakers, Map.of());
         derivations = Objects.requireNonNullElse(derivations, Derivations.NONE);
     }
 
@@ -106,6 +111,7 @@ public record Declarations(
         public final Set<String> joinTables;
         public final Map<String, List<WindowField>> windowFields;
         public final Map<String, List<AwaitedClock>> awaitedClocks;
+        public final Map<String, List<String>> overtakers;
 
         Draft(Declarations from) {
             order = from.order;
@@ -126,6 +132,7 @@ public record Declarations(
             joinTables = new TreeSet<>(from.joinTables);
             windowFields = new TreeMap<>(from.windowFields);
             awaitedClocks = new TreeMap<>(from.awaitedClocks);
+            overtakers = new TreeMap<>(from.overtakers);
         }
 
         Declarations finish() {
@@ -147,7 +154,8 @@ public record Declarations(
                     derivations,
                     revisedRules,
                     awaitedClocks,
-                    guardedStages);
+                    guardedStages,
+                    overtakers);
         }
     }
 }

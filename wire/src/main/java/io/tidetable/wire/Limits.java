@@ -8,7 +8,7 @@ public final class Limits {
     public static final int KEY_BYTES = 1024;
     public static final int READ_KEYS = 10_000;
     public static final int STREAM_NAME_BYTES = 256;
-    /** The other streams that one batch may follow. */
+    /** The streams that one batch may follow. */
     public static final int PREDECESSORS = 128;
 
     public static final int EVENT_BYTES = 1 << 20;

@@ -428,9 +428,11 @@ final class Backlog {
 
     /** Call after a deploy, before anything more is routed. */
     void judgeAgain(Catalog catalog) {
-        for (Submission batch : waiting)
+        for (Submission batch : waiting) {
+            batch.findPredecessors(catalog);
             batch.misread = batch.to() > committed
                     && OutdatedBatches.misreading(batch.request(), catalog).isPresent();
+        }
     }
 
     boolean idle() {

@@ -97,6 +97,7 @@ public final class IngestService {
         Sequence sequence = resends.sequenceOf(request, caller, position.stream());
         var submission = new Submission(
                 request, caller, sequence, arrivalNanos, context.host().stalledNanos());
+        submission.findPredecessors(state.job().catalog());
         restored.ifPresent(backup ->
                 submission.restored = backup.checksums().stream().map(Span::of).toList());
         submission.restoredOwner = restored.map(Reply.StreamChecksums::owner);

@@ -3,6 +3,7 @@ package io.tidetable.core.ingest;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.spi.Caller;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -10,6 +11,7 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.TimeRules;
+import io.tidetable.wire.catalog.Overtaking;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +28,7 @@ final class Submission {
     private final long unreadNanos;
 
     private @Nullable Span checksum;
+    private List<Predecessor> after = List.of();
 
     final Overlap overlap;
     final Sequence sequence;
@@ -154,7 +157,17 @@ final class Submission {
     }
 
     List<Predecessor> after() {
-        return request.options().after();
+        return after;
+    }
+
+    /** R4: its offsets put it behind its own stream's batches. They count as predecessors only if that job lets it overtake them. */
+    void findPredecessors(Catalog catalog) {
+        after = request.options().after();
+        if (after.isEmpty() || Overtaking.isPossible(catalog, request.source(), request.source())) return;
+        after = after.stream()
+                .filter(other ->
+                        other.source() != request.source() || !other.stream().equals(request.stream()))
+                .toList();
     }
 
     TimeRules timeRules() {

@@ -9,7 +9,6 @@ import io.tidetable.wire.kind.TableKind;
 import io.tidetable.wire.names.Derivations;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The table and the stages that count how far a flow of changes has got with its table's existing rows. */
@@ -51,10 +50,9 @@ public final class DeclaredFill {
     }
 
     /** Completes a deploy's catalog with the tables that each walk may write, which only the job's plan shows. */
-    public static Catalog withReaches(Catalog catalog, Supplier<Plan> planned) {
+    public static Catalog withReaches(Catalog catalog, Plan plan) {
         Derivations declared = catalog.derivations();
         if (declared.fills().stream().noneMatch(Derivations.Fill::walks)) return catalog;
-        Plan plan = planned.get();
         List<Derivations.Fill> fills = declared.fills().stream()
                 .map(fill ->
                         new Derivations.Fill(fill.table(), fill.name(), fill.walks(), reaches(fill, plan, catalog)))

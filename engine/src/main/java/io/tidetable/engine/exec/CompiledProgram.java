@@ -16,6 +16,7 @@ import io.tidetable.engine.output.ChangeSizes;
 import io.tidetable.engine.plan.Downstream;
 import io.tidetable.engine.plan.KeyFields;
 import io.tidetable.engine.plan.LookUpFold;
+import io.tidetable.engine.plan.Overtakers;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Watch;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -212,6 +214,11 @@ public final class CompiledProgram implements Program {
                 .filter(Watch::looksUpCopy)
                 .map(Watch::table)
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public Map<String, List<String>> overtakers() {
+        return Overtakers.of(plan);
     }
 
     @Override

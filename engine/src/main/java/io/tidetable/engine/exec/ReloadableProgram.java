@@ -10,6 +10,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.erasure.KeyField;
 import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -150,6 +151,11 @@ public final class ReloadableProgram implements Program {
     @Override
     public Set<Integer> tablesThatLookUpCopies() {
         return with(CompiledProgram::tablesThatLookUpCopies);
+    }
+
+    @Override
+    public Map<String, List<String>> overtakers() {
+        return with(CompiledProgram::overtakers);
     }
 
     @Override

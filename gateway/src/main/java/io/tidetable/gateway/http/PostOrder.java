@@ -5,8 +5,10 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.JobId;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.Predecessor;
+import io.tidetable.wire.catalog.Overtaking;
 import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Lets one connection's pipelined posts share an epoch, in their order, and with the answers that they would get one at a time.
- * A post is sent right behind the earlier ones, and names those of other streams as its {@link Predecessor}s. It waits for their answers
- * instead if it does not continue its own stream's last post, or if they went to another job.
+ * A post is sent right behind the earlier ones, and names them as its {@link Predecessor}s. It waits for their answers
+ * instead if it does not continue its own stream's last post, if they went to another job, or if its events might overtake theirs.
  */
 final class PostOrder {
     private record StreamName(int source, String name) {}
@@ -68,7 +70,7 @@ final class PostOrder {
             return before.sent.thenCompose(sent -> {
                 List<Post> earlier = sent.stream().filter(Post::isOpen).toList();
                 Supplier<CompletableFuture<Reply.Committed>> now = () -> {
-                    var answer = client.send(stream, from, batch.following(() -> predecessors(post, earlier)));
+                    var answer = client.send(stream, from, batch.following(() -> predecessors(earlier, client)));
                     own.sent.complete(
                             Stream.concat(earlier.stream(), Stream.of(post)).toList());
                     return answer;
@@ -93,23 +95,29 @@ final class PostOrder {
     }
 
     private static boolean canFollow(Post post, List<Post> earlier, Tidetable client) {
-        // The flag shows that the upgrade is finalized. The nodes of 0.9.0 know no predecessors.
-        boolean mayName = RevisedRules.holdIn(client.map().catalog());
+        Catalog catalog = client.map().catalog();
+        boolean mayName = knowsPredecessors(catalog);
         long reached = post.from;
         for (Post other : earlier) {
             if (!other.job.equals(post.job)) return false;
+            if (mayName && Overtaking.isPossible(catalog, other.stream.source, post.stream.source)) return false;
             if (other.stream.equals(post.stream)) reached = other.to;
             else if (!mayName) return false;
         }
         return reached == post.from;
     }
 
+    /** The flag shows that the upgrade is finalized. The nodes of 0.9.0 know neither predecessors nor overtaking. */
+    private static boolean knowsPredecessors(Catalog catalog) {
+        return RevisedRules.holdIn(catalog);
+    }
+
     /** A post that has its answer is not waited for, since it may have been refused. */
-    private static List<Predecessor> predecessors(Post post, List<Post> earlier) {
+    private static List<Predecessor> predecessors(List<Post> earlier, Tidetable client) {
+        if (!knowsPredecessors(client.map().catalog())) return List.of();
         Map<StreamName, Long> ends = new LinkedHashMap<>();
         for (Post other : earlier)
-            if (other.isOpen() && other.from < other.to && !other.stream.equals(post.stream))
-                ends.merge(other.stream, other.to, Math::max);
+            if (other.isOpen() && other.from < other.to) ends.merge(other.stream, other.to, Math::max);
         return ends.entrySet().stream()
                 .map(end -> new Predecessor(end.getKey().source(), end.getKey().name(), end.getValue()))
                 .toList();

@@ -8,6 +8,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.Predecessor;
+import io.tidetable.wire.catalog.Overtaking;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.upgrade.RevisedRules;
 import java.io.IOException;
@@ -82,7 +83,7 @@ class PipelinedPostsTest {
         assertThat(named)
                 .containsEntry("web@0", List.of())
                 .containsEntry("app@0", List.of(new Predecessor(0, "web", 1)))
-                .containsEntry("web@1", List.of(new Predecessor(0, "app", 1)))
+                .containsEntry("web@1", List.of(new Predecessor(0, "web", 1), new Predecessor(0, "app", 1)))
                 .containsEntry("tv@0", List.of(new Predecessor(0, "web", 2), new Predecessor(0, "app", 1)));
     }
 
@@ -100,21 +101,34 @@ class PipelinedPostsTest {
     @Test
     void beforeTheUpgradeIsFinalizedOneToAnotherStreamCountsAsLagButIsSentOnlyOnceTheOneBeforeHasCommitted()
             throws IOException {
+        assertEachWaitsForTheCommitBefore("app");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"web", "app"})
+    void oneThatMightOvertakeIsSentOnlyOnceTheOneBeforeHasCommitted(String second) throws IOException {
+        finalizeUpgrade(List.of("events"));
+        assertEachWaitsForTheCommitBefore(second);
+    }
+
+    private void assertEachWaitsForTheCommitBefore(String second) throws IOException {
+        int offset = second.equals("web") ? 1 : 0;
         List<String> committed = new CopyOnWriteArrayList<>();
         AtomicInteger tries = new AtomicInteger();
         gateway.node.interceptor = request -> {
             if (!(request instanceof Request.Produce batch)) return null;
-            if (batch.stream().equals("web") && tries.incrementAndGet() < 4)
+            if (batch.stream().equals("web") && batch.from() == 0 && tries.incrementAndGet() < 4)
                 return new Reply.Refused(batch.id(), Refusal.BUSY, "not yet");
             if (committed.isEmpty())
                 await().until(() -> gateway.posted().waiting().size() == 3);
+            assertThat(batch.options().after()).isEmpty();
             committed.add(batch.stream() + "@" + batch.from());
             return null;
         };
 
-        assertThat(statuses(post("web", 0, "{}") + post("app", 0, "{}") + post("web", 1, "{}")))
+        assertThat(statuses(post("web", 0, "{}") + post(second, offset, "{}") + post("web", offset + 1, "{}")))
                 .containsExactly(200, 200, 200);
-        assertThat(committed).containsExactly("web@0", "app@0", "web@1");
+        assertThat(committed).containsExactly("web@0", second + "@" + offset, "web@" + (offset + 1));
     }
 
     @Test
@@ -136,8 +150,12 @@ class PipelinedPostsTest {
     }
 
     private void finalizeUpgrade() {
-        gateway.node.catalog =
-                RevisedRules.under(Format.CURRENT, gateway.node.catalog).nextVersion();
+        finalizeUpgrade(List.of());
+    }
+
+    private void finalizeUpgrade(List<String> overtakers) {
+        gateway.node.catalog = Overtaking.noted(
+                RevisedRules.under(Format.CURRENT, gateway.node.catalog).nextVersion(), Map.of("events", overtakers));
         assertThat(gateway.get("/v1/tables").status()).isEqualTo(200);
     }
 

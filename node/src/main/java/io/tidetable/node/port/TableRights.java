@@ -7,6 +7,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.catalog.Outputs;
+import io.tidetable.wire.catalog.Overtaking;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.kind.SourceKind;
@@ -75,6 +76,8 @@ final class TableRights {
                         .declaring(draft -> {
                             draft.firstWidths.putAll(firstWidths);
                             draft.derivations = catalog.derivations().ofTables(shown);
+                            draft.revisedRules = catalog.declarations().revisedRules();
+                            draft.overtakers.putAll(Overtaking.among(catalog, firstWidths.keySet()));
 
                             draft.feeds = new Feeds(
                                     feeds.published().stream()

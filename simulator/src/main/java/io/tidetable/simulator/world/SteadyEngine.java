@@ -28,6 +28,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.erasure.KeyField;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -237,6 +238,11 @@ final class SteadyEngine implements Engine {
         @Override
         public Set<Integer> tablesThatLookUpCopies() {
             return real.tablesThatLookUpCopies();
+        }
+
+        @Override
+        public Map<String, List<String>> overtakers() {
+            return real.overtakers();
         }
 
         @Override

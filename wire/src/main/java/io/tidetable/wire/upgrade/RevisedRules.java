@@ -25,6 +25,7 @@ public final class RevisedRules {
             draft.revisedRules = areAllowed(active);
             if (draft.revisedRules) return;
             draft.awaitedClocks.clear();
+            draft.overtakers.clear();
             draft.guardedStages = List.of();
         });
     }

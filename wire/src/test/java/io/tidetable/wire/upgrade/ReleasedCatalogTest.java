@@ -61,7 +61,8 @@ class ReleasedCatalogTest {
                         Derivations.NONE,
                         false,
                         Map.of(),
-                        List.of()));
+                        List.of(),
+                        Map.of()));
         var timers = new TimerDates(TimerDates.Kind.NAMED, Map.of("t.due", 10L), 0, 13, new TimerDates.Gap(11, 12));
         assertThat(catalog.times()).isEqualTo(new DeployTimes(timers, Map.of("t", 14L), Map.of("output:o", 15L), 9000));
     }

@@ -45,7 +45,7 @@ final class Deploys {
 
     /** The deploy that a job of an earlier release needs before any other, if it needs one. */
     Optional<Decision> upgrade() {
-        return upgrades.due();
+        return upgrades.due(context.program());
     }
 
     void deploy(AdminCall call, Deployment asked) {

@@ -4,15 +4,18 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.spi.engine.Engine;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Declarations;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.catalog.Overtaking;
 import io.tidetable.wire.kind.StreamKind;
 import io.tidetable.wire.upgrade.EarlierExpiry;
 import io.tidetable.wire.upgrade.RevisedRules;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,8 +33,12 @@ public final class CatalogUpgrades {
         this.engine = engine;
     }
 
-    /** The deploy that brings the running job up to this release's rules, if it needs one. No epoch opens before it. */
-    public Optional<Decision> due() {
+    /**
+     * The deploy that brings the running job up to this release's rules, if it needs one. No epoch opens before it.
+     *
+     * @param loaded that job. Without it, any source counts as overtaking any other until the next deploy.
+     */
+    public Optional<Decision> due(Optional<Program> loaded) {
         JobVersion running = state.job();
         boolean revises = RevisedRules.areDue(running.catalog(), state.format());
         if (checkedJob == running.number() && !revises) return Optional.empty();
@@ -42,8 +49,10 @@ public final class CatalogUpgrades {
             upgraded = Optional.of(
                     EarlierExpiry.ended(upgraded.orElse(running.catalog().nextVersion())));
         if (revises)
-            upgraded = Optional.of(RevisedRules.under(
-                    state.format(), upgraded.orElse(running.catalog().nextVersion())));
+            upgraded = Optional.of(Overtaking.noted(
+                    RevisedRules.under(
+                            state.format(), upgraded.orElse(running.catalog().nextVersion())),
+                    loaded.map(Program::overtakers).orElse(Map.of())));
         if (upgraded.isEmpty()) checkedJob = running.number();
         return upgraded.map(catalog -> new Decision.Deploy(running.spec(), catalog));
     }

@@ -4,6 +4,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.erasure.KeyField;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One version of the job, ready to run. */
@@ -38,6 +39,9 @@ public interface Program {
 
     /** Whether some stage looks rows up in that table. */
     boolean looksUp(int table);
+
+    /** As {@link io.tidetable.wire.Declarations#overtakers}. */
+    Map<String, List<String>> overtakers();
 
     /** That table, and all that its changes may write. */
     List<Integer> downstreamOf(int table);

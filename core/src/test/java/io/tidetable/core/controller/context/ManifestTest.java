@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.Predecessor;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.catalog.Overtaking;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +59,12 @@ class ManifestTest {
         Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
         reports.put(A, report(fromA));
         reports.put(B, report(fromB));
-        return Manifest.of(reports, new ClusterState(), true);
+        var catalog = new Catalog(1, List.of(), List.of(new Catalog.Source("events", List.of(), true)));
+        var deploy = new Decision.Deploy(
+                new JobSpec(new byte[0], List.of()), Overtaking.noted(catalog, Map.of("events", List.of())));
+        var state = new ClusterState();
+        state.apply(new Proposal(0, 0, List.of(deploy)));
+        return Manifest.of(reports, state, true);
     }
 
     @Test
