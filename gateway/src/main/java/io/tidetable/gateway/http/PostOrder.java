@@ -25,8 +25,12 @@ import java.util.stream.Stream;
 final class PostOrder {
     private record StreamName(int source, String name) {}
 
-    /** The offsets {@code from} up to {@code to} of a stream. */
-    private record Post(JobId job, StreamName stream, long from, long to, CompletableFuture<Void> answered) {
+    /**
+     * The offsets {@code from} up to {@code to} of a stream.
+     *
+     * @param answered completes with whether the post has committed
+     */
+    private record Post(JobId job, StreamName stream, long from, long to, CompletableFuture<Boolean> answered) {
         boolean isOpen() {
             return !answered.isDone();
         }
@@ -51,7 +55,7 @@ final class PostOrder {
     /** One post's place on its connection. Any thread. */
     final class Turn {
         private final Progress own = new Progress(new CompletableFuture<>(), new CompletableFuture<>());
-        private final CompletableFuture<Void> answered = new CompletableFuture<>();
+        private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
         private final Progress before;
 
         private Turn() {
@@ -70,28 +74,48 @@ final class PostOrder {
             return before.sent.thenCompose(sent -> {
                 List<Post> earlier = sent.stream().filter(Post::isOpen).toList();
                 Supplier<CompletableFuture<Reply.Committed>> now = () -> {
-                    var answer = client.send(stream, from, batch.following(() -> predecessors(earlier, client)));
+                    var answer = sendBehind(earlier, post, client, batch);
                     own.sent.complete(
                             Stream.concat(earlier.stream(), Stream.of(post)).toList());
                     return answer;
                 };
-                Supplier<CompletableFuture<Reply.Committed>> afterwards =
-                        () -> before.ended.thenCompose(_ -> now.get());
-                if (!canFollow(post, earlier, client)) return afterwards.get();
-                if (earlier.isEmpty()) return now.get();
-                // It may overtake an earlier post that has to be tried again.
-                return now.get()
-                        .exceptionallyCompose(failure ->
-                                leftGap(failure) ? afterwards.get() : CompletableFuture.failedFuture(failure));
+                return canFollow(post, earlier, client) ? now.get() : before.ended.thenCompose(_ -> now.get());
             });
         }
 
         /** Call when the post has its answer, whether it was sent or not. */
         void end() {
-            answered.complete(null);
+            answered.complete(false);
             var _ = before.sent.thenAccept(own.sent::complete);
             var _ = before.ended.thenRun(() -> own.ended.complete(null));
         }
+    }
+
+    /**
+     * A post may meet a gap because an earlier one of its stream has to be tried again, so it is sent again once that stream has moved.
+     * If none of those commits, the gap is real. The post then has its answer at once, since later posts wait for it while it has none.
+     */
+    private static CompletableFuture<Reply.Committed> sendBehind(
+            List<Post> earlier, Post post, Tidetable client, EventBatch batch) {
+        List<Post> ofStream = earlier.stream()
+                .filter(other -> other.isOpen() && other.stream.equals(post.stream))
+                .toList();
+        return client.send(post.stream.name, post.from, batch.following(() -> predecessors(earlier, client)))
+                .thenApply(committed -> {
+                    post.answered.complete(true);
+                    return committed;
+                })
+                .exceptionallyCompose(failure -> anyCommits(leftGap(failure) ? ofStream : List.of())
+                        .thenCompose(moved -> moved
+                                ? sendBehind(earlier, post, client, batch)
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    private static CompletableFuture<Boolean> anyCommits(List<Post> posts) {
+        CompletableFuture<Boolean> any = CompletableFuture.completedFuture(false);
+        for (Post post : posts)
+            any = any.thenCompose(found -> found ? CompletableFuture.completedFuture(true) : post.answered);
+        return any;
     }
 
     private static boolean canFollow(Post post, List<Post> earlier, Tidetable client) {

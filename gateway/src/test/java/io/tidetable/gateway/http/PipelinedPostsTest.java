@@ -144,6 +144,27 @@ class PipelinedPostsTest {
     }
 
     @Test
+    void thoseBehindATrueGapAreRefusedAtTheirFirstTryWhileAnotherStreamsPostsWait() throws IOException {
+        finalizeUpgrade();
+        gateway.node.interceptor = request -> {
+            if (!(request instanceof Request.Produce batch)) return null;
+            return batch.options().after().stream()
+                                    .anyMatch(other -> other.stream().equals("web"))
+                            && batch.stream().equals("app")
+                    ? new Reply.Refused(batch.id(), Refusal.BUSY, "its predecessor has not come")
+                    : null;
+        };
+        String posts = IntStream.range(0, POSTS)
+                .mapToObj(n -> post("web", n, n == 0 ? "{" : "{}") + post("app", n, "{}"))
+                .collect(Collectors.joining());
+
+        assertThat(statuses(posts)).filteredOn(status -> status == 200).hasSize(POSTS);
+        assertThat(gateway.node.received(Request.Produce.class))
+                .filteredOn(batch -> batch.stream().equals("web"))
+                .hasSize(POSTS - 1);
+    }
+
+    @Test
     void oneBehindABadPostOrATrueGapIsRefused() throws IOException {
         assertThat(statuses(post("s", 0, "{}") + post("s", 1, "{") + post("s", 2, "{}") + post("s", 1, "{}")))
                 .containsExactly(200, 400, 409, 200);
