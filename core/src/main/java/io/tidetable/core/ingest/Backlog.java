@@ -1,5 +1,7 @@
 package io.tidetable.core.ingest;
 
+import java.util.stream.Collectors;
+import java.util.HashSet;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.StreamPosition;
@@ -55,8 +57,8 @@ final class Backlog {
     private long heldBytes;
     private long queuedNanos;
 
-    /** Whether each batch is known to {@linkplain #awaitsCommit await its commit}, so that a lease need not look at them. */
-    private boolean allAwaitCommit;
+    /** The batches that do not simply {@linkplain #awaitsCommit await a commit}. A lease looks only at these. Null if they are not known. */
+    private @Nullable List<Submission> answerable;
 
     Backlog(StreamPosition position, int rangeBytes, Share share) {
         this.share = share;
@@ -82,14 +84,14 @@ final class Backlog {
         heldBytes += submission.request().events().length;
         furthest = Math.max(furthest, submission.to());
         if (take(submission)) takeAll();
-        allAwaitCommit &= awaitsCommit(submission);
+        if (answerable != null && !awaitsCommit(submission)) answerable.add(submission);
     }
 
-    /** Whether the batch is new, undisputed and covered by attempts. It gets no answer until the stream moves or they are voided. */
+    /** Whether the batch is new, undisputed, and in or behind an attempt. It gets no answer until the stream moves or they are voided. */
     private boolean awaitsCommit(Submission batch) {
         return committed <= batch.from()
                 && batch.from() < batch.to()
-                && batch.to() <= taken
+                && (batch.to() <= taken || (taken > committed && batch.nextOwner(owner).isPresent()))
                 && !batch.differs()
                 && !batch.sequence.conflictsBefore(batch.from());
     }
@@ -180,7 +182,7 @@ final class Backlog {
     }
 
     void follow(StreamPosition position, Resends resends) {
-        allAwaitCommit = false;
+        answerable = null;
         boolean moved = committed != position.next();
         committed = position.next();
         owner = position.owner();
@@ -237,7 +239,7 @@ final class Backlog {
     void cutShort(Attempt attempt, int events) {
         while (!attempts.getLast().equals(attempt)) attempts.removeLast().over = true;
         unrouted.clear();
-        allAwaitCommit = false;
+        answerable = null;
         attempt.endAfter(events);
         taken = events > 0 ? attempt.to : attempt.from;
         if (events == 0) attempts.removeLast().over = true;
@@ -307,27 +309,39 @@ final class Backlog {
     private void dropAttemptsAfter(int kept) {
         while (attempts.size() > kept) attempts.removeLast().over = true;
         unrouted.clear();
-        allAwaitCommit = false;
+        answerable = null;
         taken = attempts.isEmpty() ? committed : attempts.getLast().to;
     }
 
     /** @param closedTimestampNanos whatever was committed before this moment is known here */
     void answer(StreamPosition position, long epoch, long closedTimestampNanos) {
-        if (allAwaitCommit && position.next() == committed) return;
+        if (answerable != null && position.next() == committed) {
+            Set<Submission> answered = answerAmong(answerable, position, epoch, closedTimestampNanos);
+            if (answered.isEmpty()) return;
+            // A conflict among them decides the fate of other batches.
+            waiting.removeAll(answered);
+        }
+        waiting.removeAll(answerAmong(waiting, position, epoch, closedTimestampNanos));
+        answerable = waiting.stream().filter(batch -> !awaitsCommit(batch)).collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    /** @param batches must include all that could continue the stream, if it has no attempt */
+    private Set<Submission> answerAmong(List<Submission> batches, StreamPosition position, long epoch, long closedTimestampNanos) {
         // A batch behind one that is held back leaves no gap.
-        boolean continued = waiting.stream().anyMatch(submission -> continuedBy(submission.request()));
-        waiting.removeIf(submission -> {
+        boolean continued = batches.stream().anyMatch(submission -> continuedBy(submission.request()));
+        Set<Submission> answered = new HashSet<>();
+        for (Submission submission : batches) {
             boolean upToDate = submission.arrivalNanos() < closedTimestampNanos;
-            boolean answered = answer(submission, position, epoch, upToDate, upToDate && !continued);
-            if (answered) heldBytes -= submission.request().events().length;
-            return answered;
-        });
-        allAwaitCommit = waiting.stream().allMatch(this::awaitsCommit);
+            if (!answer(submission, position, epoch, upToDate, upToDate && !continued)) continue;
+            heldBytes -= submission.request().events().length;
+            answered.add(submission);
+        }
+        return answered;
     }
 
     /** Returns whether the batch could be answered. */
     boolean answer(Submission submission, StreamPosition position, long epoch) {
-        allAwaitCommit = false;
+        answerable = null;
         return answer(submission, position, epoch, false, false);
     }
 

@@ -2,6 +2,8 @@ package io.tidetable.core.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import java.util.ArrayList;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
@@ -12,16 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
-    private static final Caller NOBODY = new Caller() {
-        @Override
-        public void reply(Reply reply) {}
-
-        @Override
-        public String account() {
-            return "";
-        }
-    };
-
     @Test
     void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
         var position = new StreamPosition(
@@ -53,9 +45,55 @@ class BacklogTest {
         assertThat(backlog.unofferedSinceNanos(700)).isEqualTo(100);
     }
 
-    /** Each event is empty: a length of zero. */
+    @Test
+    void aRenewalOfTheLeaseLooksAtNoBatchThatOnlyWaitsForItsShare() {
+        var position = new StreamPosition(
+                new StreamId(0, "s"), 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of(), "");
+        Backlog backlog = new Backlog(position, 1 << 20, _ -> 4);
+        var sender = new Sender();
+        for (int from = 0; from < 5000; from += 5) backlog.add(batch(from, from + 5, 100, sender));
+        backlog.add(batch(0, 0, 1000, sender));
+        backlog.answer(position, 1, 0);
+        sender.looks = 0;
+
+        for (int closedNanos = 1; closedNanos <= 1000; closedNanos++) backlog.answer(position, 1, closedNanos);
+
+        assertThat(sender.looks).isZero();
+        assertThat(sender.replies).isEmpty();
+        backlog.answer(position, 1, 1001);
+        assertThat(sender.replies).singleElement().isInstanceOf(Reply.Committed.class);
+        assertThat(backlog.heldBatches()).isEqualTo(1000);
+    }
+
+    /** It counts how often a batch beyond the attempts is judged, since that asks for the stream's owner. */
+    private static final class Sender implements Caller {
+        final List<Reply> replies = new ArrayList<>();
+        int looks;
+
+        @Override
+        public void reply(Reply reply) {
+            replies.add(reply);
+        }
+
+        @Override
+        public String account() {
+            return "";
+        }
+
+        @Override
+        public Optional<String> nextOwner(String stream, String owner) {
+            looks++;
+            return Optional.of(owner);
+        }
+    }
+
     private static Submission batch(int from, int to, long arrivalNanos) {
+        return batch(from, to, arrivalNanos, new Sender());
+    }
+
+    /** Each event is empty: a length of zero. */
+    private static Submission batch(int from, int to, long arrivalNanos, Sender sender) {
         var request = new Request.Produce(1, 0, 0, "s", from, to, to - from, new byte[to - from]);
-        return new Submission(request, NOBODY, new Sequence(from), arrivalNanos, 0);
+        return new Submission(request, sender, new Sequence(from), arrivalNanos, 0);
     }
 }
