@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
@@ -25,6 +27,9 @@ import org.junit.jupiter.api.Test;
 /** R4: a batch is folded after the events that it names, as an HTTP port's pipelined posts do. */
 class PredecessorsTest extends Script {
     private static final int POSTS = 12;
+
+    /** An event with this amount makes so many copies, and its batch is then large. */
+    private static final int COPIES = 2000;
 
     /** Their names descend, so that they are posted against the usual order. */
     private static final List<String> STREAMS = List.of("web", "tv", "app");
@@ -94,6 +99,17 @@ class PredecessorsTest extends Script {
     }
 
     @Test
+    void aLargePostGetsNoEpochOfItsOwnBeforeItsPredecessorHasCommitted() {
+        Request.Produce large = post("app", 0, "a", COPIES, after("web", 1));
+        assertThat(((Reply.Refused) answer(leader(), large)).reason()).isEqualTo(Refusal.BUSY);
+
+        List<Reply> second = ask(leader(), large);
+        var first = (Reply.Committed) answer(leader(), post("web", 0, "a", 2));
+        within(10, () -> !second.isEmpty());
+        assertThat(((Reply.Committed) second.getFirst()).epoch()).isGreaterThan(first.epoch());
+    }
+
+    @Test
     void postsThatNameEachOtherDoNotWaitForGood() {
         List<Reply> first = ask(leader(), post("app", 0, "a", 2, after("web", 1)));
         List<Reply> second = ask(follower(), post("web", 0, "a", 2, after("app", 1)));
@@ -150,6 +166,20 @@ class PredecessorsTest extends Script {
                 })
                 .keyBy(target)
                 .fold("note", trails, (note, row, _) -> row.set(trail, row.get(trail) * 3 + note.get(amount)));
+        Schema copy = job.schema("copy");
+        StringField text = copy.string("text");
+        Table copies = job.table("copies");
+        IntegerField count = copies.integer("count");
+        notes.filter(note -> note.get(amount) == COPIES)
+                .flatMap(copy, (_, out) -> {
+                    for (int n = 0; n < COPIES; n++) {
+                        MutableTuple one = out.blank();
+                        one.set(text, "x".repeat(1000));
+                        out.emit(one);
+                    }
+                })
+                .keyBy(text)
+                .fold("count", copies, (_, row, _) -> row.add(count, 1));
         if (job.intParameter("version", 1) == 2)
             notes.keyBy(target).fold("double", trails, (_, row, _) -> row.set(trail, row.get(trail) * 2));
     }

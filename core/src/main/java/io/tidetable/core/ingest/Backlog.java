@@ -1,7 +1,5 @@
 package io.tidetable.core.ingest;
 
-import java.util.stream.Collectors;
-import java.util.HashSet;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.StreamPosition;
@@ -15,11 +13,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's unanswered batches on this node, and the attempts made of them (R1). */
@@ -91,7 +91,8 @@ final class Backlog {
     private boolean awaitsCommit(Submission batch) {
         return committed <= batch.from()
                 && batch.from() < batch.to()
-                && (batch.to() <= taken || (taken > committed && batch.nextOwner(owner).isPresent()))
+                && (batch.to() <= taken
+                        || (taken > committed && batch.nextOwner(owner).isPresent()))
                 && !batch.differs()
                 && !batch.sequence.conflictsBefore(batch.from());
     }
@@ -322,11 +323,13 @@ final class Backlog {
             waiting.removeAll(answered);
         }
         waiting.removeAll(answerAmong(waiting, position, epoch, closedTimestampNanos));
-        answerable = waiting.stream().filter(batch -> !awaitsCommit(batch)).collect(Collectors.toCollection(ArrayList::new));
+        answerable =
+                waiting.stream().filter(batch -> !awaitsCommit(batch)).collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** @param batches must include all that could continue the stream, if it has no attempt */
-    private Set<Submission> answerAmong(List<Submission> batches, StreamPosition position, long epoch, long closedTimestampNanos) {
+    private Set<Submission> answerAmong(
+            List<Submission> batches, StreamPosition position, long epoch, long closedTimestampNanos) {
         // A batch behind one that is held back leaves no gap.
         boolean continued = batches.stream().anyMatch(submission -> continuedBy(submission.request()));
         Set<Submission> answered = new HashSet<>();

@@ -2,15 +2,15 @@ package io.tidetable.core.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import java.util.ArrayList;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {

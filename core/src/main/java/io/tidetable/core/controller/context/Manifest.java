@@ -121,6 +121,12 @@ public record Manifest(
                 discarded);
     }
 
+    /** Whether an epoch that may take only that range would take it. All that the range follows must have been committed. */
+    public static boolean admitsAlone(ToController.Range range, ClusterState state) {
+        return Turns.of(List.of(range), state).blocked().isEmpty()
+                && range.span().from() == state.stream(range.stream()).next();
+    }
+
     /** R4: the feeds of copies come first, so that all look-ups of an epoch find the same rows, whatever their round. */
     private static Comparator<StreamId> foldingOrder(ClusterState state) {
         return Comparator.comparing((StreamId stream) ->

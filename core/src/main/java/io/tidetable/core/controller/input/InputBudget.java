@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.input;
 
+import io.tidetable.core.controller.context.Manifest;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
@@ -53,8 +54,7 @@ final class InputBudget {
 
     private Optional<ToController.Range> oldest(List<ToController.Range> offers) {
         return offers.stream()
-                .filter(range -> !range.large()
-                        && range.span().from() == state.stream(range.stream()).next())
+                .filter(range -> !range.large() && Manifest.admitsAlone(range, state))
                 .max(Comparator.comparingLong(ToController.Range::ageNanos));
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.input;
 
+import io.tidetable.core.controller.context.Manifest;
 import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
@@ -149,7 +150,7 @@ final class ShuffleBudgets {
     /** Notes the large batches that are offered, and returns the oldest that is not pausing. */
     private Optional<ToController.Range> nextLargeBatch(List<ToController.Range> offers, long nowNanos) {
         Optional<ToController.Range> oldest = offers.stream()
-                .filter(range -> range.large() && continues(range.stream(), range.span()))
+                .filter(range -> range.large() && Manifest.admitsAlone(range, state))
                 .filter(range -> !noteOffer(range, nowNanos).isPausing(nowNanos))
                 .max(Comparator.comparingLong(ToController.Range::ageNanos));
         batches.values().removeIf(batch -> nowNanos - batch.lastNanos > FORGET_NANOS);
