@@ -8,4 +8,6 @@ Found by a model testing [the fix that lets posts to several streams share an ep
 
 **Fix:** the controller asks `Manifest.admitsAlone` before it gives an epoch to one range. The same check now picks the one range that an epoch takes after repeated overflows, where a range that had to wait could keep its own predecessor out.
 
+The finder's four pipelines now cause no restart on five nodes, and every large post gets 200. The post with the gap got 504 and not 409, probably because [its refusal comes late](refused-post-in-pipeline-fails-other-stream.md).
+
 **Test:** `PredecessorsTest.aLargePostGetsNoEpochOfItsOwnBeforeItsPredecessorHasCommitted`, with the mutant `plan-a-large-batch-out-of-turn`.
