@@ -205,9 +205,9 @@ final class Backlog {
 
     /**
      * R2: call in each new routing version. It keeps its first attempts for as long as they survive, up to its share, and makes the
-     * others anew.
+     * others anew. Returns those that it has kept.
      */
-    void rewind(Predicate<Attempt> survives) {
+    List<Attempt> rewind(Predicate<Attempt> survives) {
         int kept = 0;
         long bytes = 0;
         for (Attempt attempt : attempts) {
@@ -219,7 +219,9 @@ final class Backlog {
             kept++;
         }
         dropAttemptsAfter(kept);
+        List<Attempt> survivors = List.copyOf(attempts);
         takeAll();
+        return survivors;
     }
 
     /** Whether its producer has hung up, as one does that turns to another node. */
@@ -245,6 +247,16 @@ final class Backlog {
         taken = events > 0 ? attempt.to : attempt.from;
         if (events == 0) attempts.removeLast().over = true;
         takeAll();
+    }
+
+    /** Makes that attempt and those behind it anew. Returns those of them that a task had begun with. */
+    List<Attempt> voidFrom(Attempt first) {
+        List<Attempt> begun = attempts.stream()
+                .dropWhile(earlier -> !earlier.equals(first))
+                .filter(attempt -> !unrouted.contains(attempt))
+                .toList();
+        cutShort(first, 0);
+        return begun;
     }
 
     /** Oldest first. */

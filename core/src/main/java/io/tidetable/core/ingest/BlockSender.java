@@ -60,29 +60,21 @@ public final class BlockSender {
     }
 
     /**
-     * R2: call in each new routing version, before anything else is sent. It voids all that has been sent, except for those
-     * attempts, and sends each owner what it lacks of them.
+     * R2: call in each new routing version, before anything else is sent. It voids all that has been sent, except for those blocks.
      *
-     * @param surviving with a part for each of the present owners
+     * @param kept by owner, the attempts whose large blocks it is to keep
      */
-    void reroute(Map<Attempt, List<SentBlocks.Part>> surviving) {
+    void keepOnly(Map<Peer, List<Long>> kept) {
         gathered.clear();
-        List<Peer> owners = context.state().layout().owners();
         if (ToExecutor.ToKeeper.outlastsRouting(context.state())) {
-            for (Peer keeper : keepers) {
-                int place = owners.indexOf(keeper);
-                List<Long> kept = new ArrayList<>();
-                surviving.forEach((attempt, parts) -> {
-                    if (place >= 0 && parts.get(place).isKept()) kept.add(attempt.number);
-                });
-                context.send(keeper, TrafficClass.EPOCH, new ToExecutor.KeepOnly(kept));
-            }
+            for (Peer keeper : keepers)
+                context.send(keeper, TrafficClass.EPOCH, new ToExecutor.KeepOnly(kept.getOrDefault(keeper, List.of())));
         }
-        keepers.clear();
-        surviving.forEach((attempt, parts) -> sendLacked(attempt, owners, parts));
+        keepers.retainAll(kept.keySet());
     }
 
-    private void sendLacked(Attempt attempt, List<Peer> owners, List<SentBlocks.Part> parts) {
+    /** Sends each owner what it lacks of an attempt that has survived a change of the routing version. */
+    void sendLacked(Attempt attempt, List<Peer> owners, List<SentBlocks.Part> parts) {
         List<byte[]> lacked = parts.stream().map(SentBlocks.Part::lacked).toList();
         send(attempt, owners, lacked, owner -> parts.get(owner).isKept() || isLarge(lacked.get(owner)), owner -> {
             SentBlocks.Part part = parts.get(owner);
@@ -154,7 +146,7 @@ public final class BlockSender {
     void withdraw(List<Long> attempts) {
         flush(ToExecutor.Offer.NONE);
         var message = new ToExecutor.Withdrawal(attempts);
-        grid.owners().forEach(owner -> context.send(owner, TrafficClass.EPOCH, message));
+        context.state().layout().owners().forEach(owner -> context.send(owner, TrafficClass.EPOCH, message));
     }
 
     /**

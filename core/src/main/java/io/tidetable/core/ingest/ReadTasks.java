@@ -6,8 +6,11 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.shuffle.SentBlocks;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.WatermarkPosition;
 import io.tidetable.core.spi.engine.Workers;
@@ -15,13 +18,13 @@ import io.tidetable.wire.catalog.KafkaFormat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Runs attempts on the workers, and has their blocks sent. */
 final class ReadTasks {
@@ -119,20 +122,24 @@ final class ReadTasks {
     private void start(Backlog stream, Attempt attempt, Program.Budget limit, Consumer<Attempt.Routed> review) {
         attempt.number = nextNumber++;
         started.add(attempt);
-        running.add(attempt);
         Layout layout = state.layout();
         Program program = programs.current();
-        Workers.Urgency urgency = attempt.bulk ? Workers.Urgency.BACKGROUND : Workers.Urgency.INPUT;
         long presentMillis = presentMillis();
-        context.workers().run(urgency, () -> attempt.route(program, layout.routing(), limit, presentMillis), routed -> {
-            running.remove(attempt);
+        run(stream, attempt, () -> attempt.route(program, layout.routing(), limit, presentMillis), routed -> {
             review.accept(routed);
-            if (!attempt.over) {
-                keep(attempt, blocks.send(attempt, layout, routed.blocks()));
-                attempt.sent = attempt.span(routed);
-                attempt.times = routed.times();
-                stream.turn.servedAt = nextNumber;
-            }
+            if (attempt.over) return;
+            keep(attempt, blocks.send(attempt, layout, routed.blocks()));
+            attempt.sent = attempt.span(routed);
+            attempt.times = routed.times();
+            stream.turn.servedAt = nextNumber;
+        });
+    }
+
+    private <T> void run(Backlog stream, Attempt attempt, Supplier<T> work, Consumer<T> then) {
+        running.add(attempt);
+        context.workers().run(attempt.bulk ? Workers.Urgency.BACKGROUND : Workers.Urgency.INPUT, work, result -> {
+            running.remove(attempt);
+            then.accept(result);
             start(stream, false);
             ended.run();
         });
@@ -198,19 +205,44 @@ final class ReadTasks {
         rooms.clear();
         boolean maySurvive =
                 jobVersion == state.job().number() && state.layout().routable();
-        Map<Attempt, List<SentBlocks.Part>> surviving = new LinkedHashMap<>();
-        for (Backlog stream : streams) stream.rewind(attempt -> maySurvive && survives(attempt, surviving));
-        blocks.reroute(surviving);
+        Map<Peer, List<Long>> kept = new HashMap<>();
+        for (Backlog stream : streams) {
+            for (Attempt attempt : stream.rewind(made -> maySurvive && made.blocks != null && made.sent != null)) {
+                SentBlocks sent = Objects.requireNonNull(attempt.blocks);
+                for (Peer keeper : sent.keepersIn(state.layout()))
+                    kept.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(attempt.number);
+                reroute(stream, attempt, sent);
+            }
+        }
+        blocks.keepOnly(kept);
     }
 
-    private boolean survives(Attempt attempt, Map<Attempt, List<SentBlocks.Part>> surviving) {
-        if (attempt.blocks == null) return false;
-        List<SentBlocks.Part> parts =
-                attempt.blocks.reroute(state.layout(), context.ports().engine()::split);
-        long[] heldBytes = parts.stream().mapToLong(SentBlocks.Part::heldBytes).toArray();
-        attempt.claim = roomOf(attempt.stream).claimAll(attempt, heldBytes).orElse(null);
-        if (attempt.claim != null) surviving.put(attempt, parts);
-        return attempt.claim != null;
+    /** A worker divides the blocks, since the new terms' updates wait for this thread. The attempt counts as unsent meanwhile. */
+    private void reroute(Backlog stream, Attempt attempt, SentBlocks sent) {
+        Span span = attempt.sent;
+        attempt.sent = null;
+        attempt.claim = null;
+        Layout layout = state.layout();
+        Engine engine = context.ports().engine();
+        run(stream, attempt, () -> sent.reroute(layout, engine::split), parts -> {
+            if (attempt.over) return;
+            long[] heldBytes =
+                    parts.stream().mapToLong(SentBlocks.Part::heldBytes).toArray();
+            attempt.claim = roomOf(stream.id()).claimAll(attempt, heldBytes).orElse(null);
+            if (attempt.claim == null) {
+                routeAgain(stream, attempt);
+                return;
+            }
+            blocks.sendLacked(attempt, layout.owners(), parts);
+            attempt.sent = span;
+        });
+    }
+
+    private void routeAgain(Backlog stream, Attempt first) {
+        blocks.withdraw(
+                stream.voidFrom(first).stream().map(attempt -> attempt.number).toList());
+        stream.turn.overdue = true;
+        forgetEnded();
     }
 
     /** Call when all attempts have been voided. */

@@ -51,8 +51,20 @@ public final class SentBlocks {
         return blocks.stream().mapToLong(block -> block.length).sum();
     }
 
+    /** The owners of that layout that keep their blocks. Any other node no longer counts as one, and must be told to drop its block. */
+    public List<Peer> keepersIn(Layout now) {
+        List<Peer> staying = new ArrayList<>();
+        for (int owner = 0; owner < blocks.size(); owner++) {
+            if (!keepers.get(owner)) continue;
+            if (now.owners().contains(first.owners().get(owner)))
+                staying.add(first.owners().get(owner));
+            else keepers.clear(owner);
+        }
+        return staying;
+    }
+
     /**
-     * A part for each owner of that layout. Any other node no longer counts as keeping its block, and must be told to drop it.
+     * A part for each owner of that layout. On a worker, after {@link #keepersIn}.
      *
      * @param splitter as {@link Engine#split}
      */
@@ -66,7 +78,6 @@ public final class SentBlocks {
         for (int owner = 0; owner < places.length; owner++) {
             int place = places[owner];
             byte[] block = blocks.get(owner);
-            if (place < 0) keepers.clear(owner);
             boolean kept = keepers.get(owner);
             if (kept) {
                 keptBytes[place] = block.length;

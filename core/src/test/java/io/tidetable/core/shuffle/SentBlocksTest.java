@@ -51,6 +51,7 @@ class SentBlocksTest {
     }
 
     private List<String> reroute(String owners) {
+        sent.keepersIn(layout(owners));
         return sent.reroute(layout(owners), SentBlocksTest::split).stream()
                 .map(part -> (part.isKept() ? part.gave() ? "keeps some + " : "keeps + " : "")
                         + new String(part.lacked(), StandardCharsets.US_ASCII))
