@@ -48,10 +48,10 @@ Rows of over 512 bytes save only their changed sections, and still get new slots
 
 The quarter was meant to leave the cores to the new terms' logs. But the first epoch's time is mostly fixed: it took 797 ms with 0.6 million events, and 846 ms with 1.3 million and the quicker undoing. So the quarter only added a second slow epoch.
 
-### Epochs that are behind may take two intervals
+### Not merged: two intervals for epochs that are behind
 
-A planned move no longer counts as a disturbance, since it aborts nothing. After a real one, epochs that leave input waiting are sized for two intervals, and not one. Reads are stale at either size.
-In the model of `EpochSizerTest`, with a fixed cost of 520 ms, a backlog of two seconds after a second fault is gone in 1.9 s, against 5.9 s. This was not timed alone on real processes.
+With [this patch](../experiments/change-of-owners), a planned move no longer counts as a disturbance, since it aborts nothing. After a real one, epochs that leave input waiting are sized for two intervals, and not one. Reads are stale at either size.
+In the model of `EpochSizerTest`, with a fixed cost of 520 ms, a backlog of two seconds after a second fault is gone in 1.9 s, against 5.9 s. We merged it and took it out again, since no time was left to try it alone on a fleet. **So a move still resets the sizer.**
 
 We also weighed a floor of twice the load that was last carried. A cluster whose epochs never end within an interval never learns that load, and at the start of an overload it would learn the overload.
 
@@ -70,13 +70,16 @@ We also weighed a floor of twice the load that was last carried. A cluster whose
 Small blocks go through relays, whose places change with the owners, so they are sent again whole.
 The first version sent a relay's own large block in a message of its own. That changed the number of messages without any fault, and two scripted tests failed that also fail on two or three of four other seeds without it. The block now shares the parcel's message, as before.
 
+The first version also divided the blocks on the protocol thread. A count with only the quick compiler showed 7 to 19 ms of processor time there at a node's first change, and mostly 1 to 9 ms later, for up to four attempts. A run of a block holds only a few events, so cold code that moves runs is hardly quicker than hot code that routes events.
+Updates waited for that thread, so workers do the dividing now. **What this change saves is mostly the bytes on the network,** which matter on a fleet and not on one machine.
+
 It costs each node up to half of `epoch-size` of heap, for its copies. `SurvivingInputTest` holds what is sent again after a death among nine to under a third. Five mutants break the rule in five ways, and each is caught.
 
 ## What it gained
 
     experiments/change-of-owners/run 0-13 14-25 1.75 --viewers 4000000 --videos 500000
 
-Seven nodes had 14 cores of a virtual machine that ran nothing else. One died while an epoch was open, and 20 s later another handed its partitions over. The builds ran in turn, and no answer was wrong. The second build has the changes above, but for the two intervals.
+Seven nodes had 14 cores of a virtual machine that ran nothing else. One died while an epoch was open, and 20 s later another handed its partitions over. The builds ran in turn, and no answer was wrong. The second build has the three merged changes, which were not timed one by one.
 
 | | before | after |
 | --- | --- | --- |
@@ -89,7 +92,8 @@ Seven nodes had 14 cores of a virtual machine that ran nothing else. One died wh
 | stale reads during the moves, s | 0, 0.64, 0.14 | 0, 0, 0.35 |
 | update p99 of the whole run, ms | 139, 148, 146 | **162, 163, 192** |
 
-Updates got slower, probably because the larger first epoch shares the cores with the logs that are starting. That was not traced.
+That build still divided blocks on the protocol thread, whose time is not in the rows on routing.
+**Updates paused for 15 to 45 ms longer.** The cause is that dividing, or the larger first epoch, which shares the cores with the logs that are starting. `UpdatesAfterADeathTest` shows that updates never wait for that epoch, but the simulator has no shared cores.
 
 ## What stands in the way
 

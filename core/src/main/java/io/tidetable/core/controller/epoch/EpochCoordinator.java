@@ -485,10 +485,9 @@ public final class EpochCoordinator {
 
     /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open, and still needs its abort. */
     public boolean interrupt() {
+        input.interrupted();
         boolean wasOpen = phase == Phase.OPEN;
-        boolean aborts = wasOpen || phase == Phase.OVERFLOWED;
-        input.interrupted(aborts);
-        if (aborts) context.tally().abortedEpochs++;
+        if (wasOpen || phase == Phase.OVERFLOWED) context.tally().abortedEpochs++;
         if (phase != Phase.WAITING) beat.tickAtOnce(context.now());
         phase = Phase.WAITING;
         earlyTick = null;

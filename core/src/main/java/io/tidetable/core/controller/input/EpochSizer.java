@@ -24,9 +24,6 @@ final class EpochSizer {
      */
     private static final int UNDISTURBED_DIVISOR = 4;
 
-    /** But it may always take this long. Where an epoch's fixed cost is about an interval, a shorter one could only keep up. */
-    private static final int MIN_INTERVALS_BEHIND = 2;
-
     /** Bulk input that is alone starts with this many ranges a stream. It has a whole interval more before reads turn stale. */
     private static final int FIRST_ALONE_RANGES = 6;
 
@@ -58,14 +55,10 @@ final class EpochSizer {
         return new StreamQuotas(liveShare, calmTicks, bulkShare, ticksUntilIdle == 0);
     }
 
-    /**
-     * Call at each new routing version. An epoch with all of an outage's backlog would take long, in cold code.
-     *
-     * @param lostEpoch whether an epoch was aborted, as the next may be. A planned move comes between two epochs, and costs none.
-     */
-    void interrupted(boolean lostEpoch) {
+    /** An epoch with all of an outage's backlog would take long, in cold code, and the next fault would abort it. */
+    void interrupted() {
         calmTicks = 0;
-        if (lostEpoch) undisturbedNanos = 0;
+        undisturbedNanos = 0;
     }
 
     /**
@@ -87,7 +80,10 @@ final class EpochSizer {
         if (calmTicks > 1) carriedBytes = liveBytes * intervalNanos / Math.max(batchNanos, intervalNanos / 2);
         if (liveBytes > 0) {
             live.committed(liveBytes, nanos, limited);
-            long budget = Math.max(live.bytes(targetNanos(intervalNanos)), keepingUpBytes(nanos, intervalNanos));
+            long targetNanos = calmTicks > 0
+                    ? intervalNanos
+                    : Math.clamp(undisturbedNanos / UNDISTURBED_DIVISOR, intervalNanos, MAX_INTERVALS * intervalNanos);
+            long budget = Math.max(live.bytes(targetNanos), keepingUpBytes(nanos, intervalNanos));
             liveShare = Math.max(first.liveBytes(), level(liveStreams, budget));
         }
         long bulkBytes = total(bulkStreams);
@@ -102,14 +98,6 @@ final class EpochSizer {
                     : Math.max(first.bulkBytes(), bulk.besideLiveBytes());
             bulkShare = Math.max(1, level(bulkStreams, budget));
         }
-    }
-
-    private long targetNanos(long intervalNanos) {
-        if (calmTicks > 0) return intervalNanos;
-        return Math.clamp(
-                undisturbedNanos / UNDISTURBED_DIVISOR,
-                MIN_INTERVALS_BEHIND * intervalNanos,
-                MAX_INTERVALS * intervalNanos);
     }
 
     /**

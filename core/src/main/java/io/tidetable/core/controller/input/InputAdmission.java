@@ -227,9 +227,8 @@ public final class InputAdmission {
                 state.layout().owners().size());
     }
 
-    /** @param lostEpoch whether an epoch has been aborted */
-    public void interrupted(boolean lostEpoch) {
-        if (!hadNoInput()) sizer.interrupted(lostEpoch);
+    public void interrupted() {
+        if (!hadNoInput()) sizer.interrupted();
     }
 
     /** Whether the last epoch to open kept some input waiting. */

@@ -37,37 +37,14 @@ class EpochSizerTest {
     @Test
     void afterAFaultEpochsGrowOnlyWithTheTimeThatPassesWithoutAnother() {
         run(10, 0, 10 * MB);
-        sizer.interrupted(true);
+        sizer.interrupted();
         quotas = sizer.quotas();
         epochMillis.clear();
         run(16, 0, MB, 20 * ENDLESS, 20 * ENDLESS);
 
-        assertThat(epochMillis.subList(2, 5)).allMatch(millis -> millis >= 850 && millis <= 1050);
-        assertThat(epochMillis.subList(5, 9)).isSorted().allMatch(millis -> millis >= 950 && millis <= 1900);
+        assertThat(epochMillis.subList(2, 5)).allMatch(millis -> millis >= 450 && millis <= 550);
+        assertThat(epochMillis.subList(5, 9)).isSorted().allMatch(millis -> millis >= 550 && millis <= 1100);
         assertThat(epochMillis.subList(11, 16)).allMatch(millis -> millis >= 1800 && millis <= 2200);
-    }
-
-    /** As on many small machines: an epoch takes 520 ms whatever it holds, and the load adds a tenth. */
-    @Test
-    void aBacklogIsSoonGoneWhereEpochsHaveALargeFixedCost() {
-        fixedMillis = 520;
-        catchUp(0, 40);
-        sizer.interrupted(true);
-        catchUp(0, 3);
-        sizer.interrupted(true);
-
-        assertThat(catchUp(2000, 40)).isLessThan(2500);
-    }
-
-    @Test
-    void plannedMovesDoNotShortenTheEpochsOfAnOverload() {
-        run(30, 0, 20 * ENDLESS);
-        for (int move = 0; move < 20; move++) {
-            sizer.interrupted(false);
-            run(2, 0, 20 * ENDLESS);
-        }
-
-        assertThat(medianMillis()).isCloseTo(2000, withinPercentage(10));
     }
 
     @Test
@@ -83,7 +60,7 @@ class EpochSizerTest {
     @ValueSource(ints = {400, 500, 700, 3000})
     void aLargeFixedCostDoesNotStarveTheInput(int millis) {
         fixedMillis = millis;
-        sizer.interrupted(true);
+        sizer.interrupted();
         run(200, 0, 20 * ENDLESS);
 
         if (millis < 1000) assertThat(medianMillis()).isCloseTo(2000, withinPercentage(10));
@@ -112,7 +89,7 @@ class EpochSizerTest {
     void afterAnOutageTheShareIsWhatEndsOnTime() {
         run(30, 0, 10 * MB, 10 * MB);
         assertThat(sizer.quotas().bytes(false)).isGreaterThan(ENDLESS);
-        sizer.interrupted(true);
+        sizer.interrupted();
 
         assertThat(sizer.quotas().bytes(false)).isEqualTo(20 * MB);
     }
@@ -144,13 +121,13 @@ class EpochSizerTest {
     }
 
     @Test
-    void aShortOverloadKeepsEpochsToTwoIntervals() {
+    void aShortOverloadKeepsEpochsToAnInterval() {
         run(10, 0, 10 * MB);
-        sizer.interrupted(true);
+        sizer.interrupted();
         quotas = sizer.quotas();
         run(5, 0, 20 * ENDLESS);
 
-        assertThat(epochMillis).allMatch(millis -> millis <= 1000);
+        assertThat(epochMillis).allMatch(millis -> millis <= 500);
     }
 
     @Test
@@ -183,20 +160,6 @@ class EpochSizerTest {
             epochMillis.add(fixedMillis + (long) work);
             sizer.ended(taken, false, epochMillis.getLast() * MILLI, 500 * MILLI, 500 * MILLI, 5);
         }
-    }
-
-    /** 10 MB a second arrive, and that many milliseconds' worth are waiting. Returns when the first epoch that left none had ended. */
-    private long catchUp(long waitingMillis, int epochs) {
-        long nowMillis = 0;
-        long caughtUpMillis = Long.MAX_VALUE;
-        long waitingBytes = waitingMillis * MB / 100;
-        for (int epoch = 0; epoch < epochs; epoch++) {
-            run(1, 0, waitingBytes);
-            nowMillis += epochMillis.getLast();
-            if (!taken.getFirst().more()) caughtUpMillis = Math.min(caughtUpMillis, nowMillis);
-            waitingBytes += epochMillis.getLast() * MB / 100 - taken.getFirst().bytes();
-        }
-        return caughtUpMillis;
     }
 
     private Demand take(long bytes, boolean bulk) {
