@@ -121,13 +121,14 @@ class PipelinedPostsTest {
                 return new Reply.Refused(batch.id(), Refusal.BUSY, "not yet");
             if (committed.isEmpty())
                 await().until(() -> gateway.posted().waiting().size() == 3);
-            assertThat(batch.options().after()).isEmpty();
             committed.add(batch.stream() + "@" + batch.from());
             return null;
         };
 
         assertThat(statuses(post("web", 0, "{}") + post(second, offset, "{}") + post("web", offset + 1, "{}")))
                 .containsExactly(200, 200, 200);
+        assertThat(gateway.node.received(Request.Produce.class))
+                .allMatch(batch -> batch.options().after().isEmpty());
         assertThat(committed).containsExactly("web@0", second + "@" + offset, "web@" + (offset + 1));
     }
 
