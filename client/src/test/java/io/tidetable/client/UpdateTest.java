@@ -66,6 +66,27 @@ class UpdateTest {
     }
 
     @Test
+    void aFinalRefusalEndsTheRationOfTries() throws Exception {
+        Session session = cluster.connect().session();
+        var first = session.updateAsync(update);
+        cluster.next().refuse(Refusal.BUSY);
+        cluster.next().refuse(Refusal.FORBIDDEN);
+        assertThatThrownBy(() -> await(first)).isInstanceOf(RefusedException.class);
+        // Tries are free in an outage's first second.
+        Thread.sleep(1100);
+
+        cluster.script = got -> got.refuse(Refusal.FORBIDDEN);
+        Session hurried = session.withTimeout(Duration.ofSeconds(10));
+        List<CompletableFuture<Saved>> refused = new ArrayList<>();
+        for (int i = 0; i < 100; i++) refused.add(hurried.updateAsync(update));
+
+        for (var each : refused)
+            assertThat(catchThrowableOfType(RefusedException.class, () -> await(each))
+                            .reason())
+                    .isEqualTo(Refusal.FORBIDDEN);
+    }
+
+    @Test
     void orderedUpdatesGoAtOnceAndThoseOutOfTurnGoAgainBehindTheOneThatWasRefused() throws Exception {
         Session session = cluster.connect().session();
         var order = new UpdateOrder();

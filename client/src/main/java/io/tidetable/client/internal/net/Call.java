@@ -169,8 +169,12 @@ public abstract class Call<T> implements Exchange {
     @Override
     public final void onReply(Reply reply) {
         if (ended) return;
-        if (reply instanceof Reply.Refused refused) onRefusal(new RefusedException(refused));
-        else if (reply instanceof Reply.Unknown unknown) {
+        if (reply instanceof Reply.Refused refused) {
+            // A final refusal is an answer too.
+            if (rationed() && !passes(refused.reason()))
+                dispatcher.retryBudget().served(address);
+            onRefusal(new RefusedException(refused));
+        } else if (reply instanceof Reply.Unknown unknown) {
             // A node that has passed the try on does not know where it is.
             lostEndNanos = tryEndNanos;
             onDoubt(true, unknown.message());
