@@ -18,6 +18,6 @@ Found by an independent check of [the fix for wrong keys](erase-resume-takes-oth
 
 **Cost:** the control log learns eight bits about the erased keys. Of 40 million viewers, 160,000 share each digit. Someone who can read the log and already suspects one key can make that suspicion 251 times as likely.
 
-**Limit:** an unrelated set of as many keys passes once in 251 times, if no waiting record shows the mistake.
+**Limit:** an unrelated set of as many keys passes once in 251 times, if no waiting record shows the mistake. The README lists this, and `RowsCheckTest.expectedToFailNoOtherKeysPass` shows it.
 
 **Tests:** `RowsCheckTest`, `PendingErasureTest.aNewControllerKnowsWhatItWaitsForAndAsksForItsKeys`, and [the script](../../bugs/replaced/erase-resume-takes-one-wrong-key).

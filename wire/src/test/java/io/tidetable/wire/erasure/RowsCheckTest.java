@@ -1,6 +1,7 @@
 package io.tidetable.wire.erasure;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -42,6 +43,13 @@ class RowsCheckTest {
                         .filter(id -> accepts("zoe-" + id, "max"))
                         .count())
                 .isGreaterThan(200);
+    }
+
+    /** The README lists this. A longer check would name people in a log that cannot be purged. */
+    @Test
+    void expectedToFailNoOtherKeysPass() {
+        boolean passes = accepts("ann-1467", "max");
+        assertThatThrownBy(() -> assertThat(passes).isFalse()).isInstanceOf(AssertionError.class);
     }
 
     private boolean accepts(String... keys) {
