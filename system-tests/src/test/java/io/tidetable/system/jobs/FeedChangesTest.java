@@ -117,16 +117,18 @@ class FeedChangesTest {
         assertThat(Teams.sums(client, "banned")).isEqualTo(Map.of("same", 1L, "raised", 3L));
 
         // A later run cannot tell what the feeds have brought from a client's writes.
-        teams.run("job", "pause", "down").json();
+        teams.run("job", "pause", "down", "--updates").json();
         assertThat(teams.run("restore", folder.resolve("backups")).err())
                 .contains("has finished restoring the backup before, and its table");
+        teams.run("job", "resume", "down").json();
         addToRestoredRows(-1);
+        teams.run("job", "pause", "down", "--updates").json();
         assertThat(teams.run("restore", folder.resolve("backups"))).satisfies(again -> {
             assertThat(again.err()).contains("an earlier run had finished this restore");
             assertThat(again.exitCode()).isZero();
         });
-        addToRestoredRows(1);
         teams.run("job", "resume", "down").json();
+        addToRestoredRows(1);
     }
 
     private void addToRestoredRows(int sign) {
