@@ -95,6 +95,31 @@ Seven nodes had 14 cores of a virtual machine that ran nothing else. One died wh
 That build still divided blocks on the protocol thread, whose time is not in the rows on routing.
 **Updates paused for 15 to 45 ms longer.** The cause is that dividing, or the larger first epoch, which shares the cores with the logs that are starting. `UpdatesAfterADeathTest` shows that updates never wait for that epoch, but the simulator has no shared cores.
 
+At 2x, with the dividing on the workers and the two intervals, a death cost 1.55, 0.80 and 0.60 s. The host withheld much processor time in the first run. **So the target of 0.5 s is missed at both loads, for a death during an open epoch.**
+Moves are not nearly free either: they make epochs about half as long again, and some runs had stale reads. No fleet ran these changes with a slowed and a killed server at 20 million events a second.
+
+## Not merged: a first tick that waits
+
+An epoch makes reads fresh only as of its tick, and only if the lost node's producers had reached other nodes by then. The first tick goes out with the record, 200 ms before the last node can answer it. In one trace, the first epoch lacked about as many events as the dead node's streams had.
+So [a patch](../experiments/change-of-owners) holds that tick until every owner has followed the record and those producers have turned up, for half an interval at most. We expected a death to cost 0.25 s.
+
+| in turn | without | with |
+| --- | --- | --- |
+| simulated kills among seven, seeds 1 to 3: stale reads | 0.20, 0.33, 0.26% | 0.03, 0.22, 0% |
+| simulated freezes, likewise | 0.81, 0.66, 0.60% | 0.40, 0.71, 0.77% |
+| real processes at 2x: stale reads after a death, s | 1.55, 0.80, 0.60 | 0.63, 0.82, 0.78 |
+| from the kill to the first commit, ms | 995, 991, 955 | 1,035, 1,120, 1,137 |
+| update p99 of a run of 26 s, ms | 311, 365, 297 | 230, 222, 227 |
+
+**It did not lower stale reads on real processes.** The first commit came later, and that epoch took 630 to 760 ms, which leaves it little time to be fresh in. But updates paused for about 100 ms less in all three pairs, so it is worth another look for their sake.
+
+## Overload
+
+A cluster that is offered more must not commit less. Five nodes on six cores were given 1.35x, with no stale read, and then 1.65 times as many events, reads and updates for 60 s. That is about one and a half times what six cores hold, judged by the 2x that eight hold.
+For the first 40 s they committed 4.4 million events a second, against 2.7 million before, and the cores were full. Reads were stale from the 20th second. So no collapse showed, and we changed nothing.
+
+**The last 20 s of that run are void.** The load generator stopped sending requests, and two of the nodes' six cores were idle. We suspect its heap of 4 GB, and did not check. This was one run, and its answers were not checked.
+
 ## What stands in the way
 
 1. **The first epoch takes 700 to 800 ms.** In the second after a death, the compilers took 2.1 to 2.8 of ten cores, against 0.4 before, and one core was idle.
