@@ -12,7 +12,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Every committed epoch is whole](whole-epochs.md). Every committed epoch is whole, and work that outgrows memory waits in a file.
 - [Order through a shuffle](order-through-a-shuffle.md). Later stages get records in the order of their events.
 - [The beat](the-beat.md). The next tick comes after half an interval, or at the commit.
-- [Overlapping epochs](overlapping-epochs.md). The next epoch is gathered while the open one ends.
+- [Overlapping epochs](overlapping-epochs.md). Two designs, and why neither is in the product.
 - [Sizing epochs, and letting live work go first](sizing-epochs.md). Each stream has a share of an epoch, and live input goes first.
 - [Committing twice an interval, and the time after the tick](committing-twice.md). What two commits an interval cost. The beat has replaced the setting.
 - [Slack through pauses](slack.md). A quick beat after faults, which the beat has replaced.

@@ -1,6 +1,6 @@
 # Overlapping epochs
 
-Two designs were built. **Early ticks** are in the product. **Two open epochs** did not win on the fleet, and is [an experiment](../experiments/two-open-epochs). Neither meets the target of under 0.5% stale reads on 68 small servers.
+Two designs were built. **Neither won on a fleet, so neither is in the product.** [Early ticks](../experiments/early-ticks) were merged on the simulator's word, and taken out again after [the fleet's later runs](overlap-on-a-fleet.md). [Two open epochs](../experiments/two-open-epochs) build on them. Neither meets the target of under 0.5% stale reads on 68 small servers.
 
 ## The problem
 
@@ -15,7 +15,7 @@ The next tick came only after the commit, so the oldest read was two whole epoch
 
 ## Early ticks
 
-[The protocol](../docs/contributing/protocol.md#early-ticks) has the rules. The design keeps the controller's logic as it was: an early tick's answers lie in a buffer, and are taken as if they had just come once the open epoch has committed. So `Freshness` and `Manifest` know nothing of it.
+The patch's section of the protocol has the rules. The design keeps the controller's logic as it was: an early tick's answers lie in a buffer, and are taken as if they had just come once the open epoch has committed. So `Freshness` and `Manifest` know nothing of it.
 
 | question | chosen | the others |
 | --- | --- | --- |

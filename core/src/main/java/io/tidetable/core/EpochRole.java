@@ -26,10 +26,6 @@ final class EpochRole implements Role {
     private final Updates updates;
     private long openedEpoch;
     private long tickNanos;
-
-    /** When the tick of the epoch that opened last arrived. */
-    private long openedTickNanos;
-
     private boolean bulkAlone;
     private boolean holdsBackground;
 
@@ -69,7 +65,7 @@ final class EpochRole implements Role {
     /** After a late epoch the next tick is due at once, so there is no time between the two. */
     private void releaseBackground() {
         holdsBackground = false;
-        boolean late = context.now() - openedTickNanos > state.intervalNanos();
+        boolean late = context.now() - tickNanos > state.intervalNanos();
         workers.holdBackground(late ? state.intervalNanos() : 0);
     }
 
@@ -90,7 +86,7 @@ final class EpochRole implements Role {
         switch (message) {
             case ToExecutor.Tick tick -> {
                 tickNanos = context.now();
-                context.host().passed(EpochStep.TICKED, tick.epoch(state), 0);
+                context.host().passed(EpochStep.TICKED, state.nextEpoch(), 0);
                 bulkAlone = tick.quotas().bulkAlone();
                 ingest.gatedTables().ticked(tick.version());
                 checkpointer.follow(tick.backpressure());
@@ -107,7 +103,6 @@ final class EpochRole implements Role {
                                         state.intervalNanos(),
                                         context.tuning().stallAfter().toNanos()));
                 openedEpoch = opening.epoch().epoch();
-                openedTickNanos = tickNanos;
                 context.host().passed(EpochStep.OPENED, openedEpoch, 0);
                 ingest.gatedTables().close(opening.closing());
                 executor.open(opening.unpack(state.layout().owners()));

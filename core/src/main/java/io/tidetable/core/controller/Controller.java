@@ -259,7 +259,8 @@ final class Controller {
                 leases.owe(from);
                 if (!heard(from, heartbeat)) return;
             }
-            case ToController.TickAnswer answer -> coordinator.answered(from, answer);
+            case ToController.Report report -> coordinator.reported(from, report);
+            case ToController.Lag lag -> coordinator.lagged(from, lag);
             case ToController.Ran ran -> coordinator.ran(from, ran);
             case ToController.Overflowed overflowed -> coordinator.overflowed(overflowed);
             case ToController.GaveWay gaveWay -> coordinator.gaveWay(gaveWay);
@@ -301,11 +302,7 @@ final class Controller {
 
     /** Proposes the most pressing thing, or else moves the epoch coordinator on. */
     private void step() {
-        if (installed && inFlight == null) proposeOrAdvance();
-        if (!resignation.isUnderWay()) coordinator.tickEarly();
-    }
-
-    private void proposeOrAdvance() {
+        if (inFlight != null || !installed) return;
         List<Decision> decisions = new ArrayList<>(coordinator.outcome());
         if (decisions.isEmpty()) decisions.addAll(repairs());
         if (decisions.isEmpty() && !awaitsSpread() && coordinator.takeEnd()) {

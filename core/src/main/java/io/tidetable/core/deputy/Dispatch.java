@@ -90,7 +90,10 @@ public final class Dispatch {
 
     /** Leases wait for the messages that have come already, since each heartbeat among those adds one. */
     private void flushLater(FromController message) {
-        if (message instanceof ToExecutor.Order order) passTurn(order);
+        if (message instanceof ToExecutor.Tick tick && tick.tick() != lastTick) {
+            lastTick = tick.tick();
+            turn++;
+        }
         if (message instanceof ToMember.Lease) {
             if (!flushesSoon) ports.host().execute(this::flush);
             flushesSoon = true;
@@ -98,13 +101,6 @@ public final class Dispatch {
             if (!flushesNext) ports.host().continueWith(this::flush);
             flushesNext = true;
         }
-    }
-
-    /** Deputies change with each tick. An early one leaves that to its opening, since they are still counting who has prepared. */
-    private void passTurn(ToExecutor.Order order) {
-        if (order.tick() == lastTick || (order instanceof ToExecutor.Tick tick && tick.isEarly())) return;
-        lastTick = order.tick();
-        turn++;
     }
 
     private void follow() {

@@ -64,11 +64,8 @@ final class Attempt {
     /** Whether the {@link TimeCheck} keeps it from the next epoch. */
     boolean withheld;
 
-    /** Whether it was in the latest report, or is in the open epoch. */
+    /** Whether it was in the latest report. */
     boolean offered;
-
-    /** Whether the latest report left it out because the open epoch has it. */
-    boolean inOpenEpoch;
 
     /** Whether it counts against its stream's share, and so keeps more from being routed. */
     boolean holdsShare = true;

@@ -153,12 +153,11 @@ final class Backlog {
 
     /** What it has in the report that has just been made. */
     Optional<ToController.Demand> demand() {
-        if (attempts.isEmpty() || attempts.getLast().inOpenEpoch || nextIsLarge()) return Optional.empty();
+        if (attempts.isEmpty() || nextIsLarge()) return Optional.empty();
         long all = 0;
         long offered = 0;
         boolean capped = false;
         for (Attempt attempt : attempts) {
-            if (attempt.inOpenEpoch) continue;
             all += attempt.bytes;
             if (attempt.offered) offered += attempt.bytes;
             else capped |= attempt.sent != null;
@@ -213,7 +212,6 @@ final class Backlog {
         for (Attempt attempt : attempts) {
             if (bytes >= share.bytes(bulk) || !survives.test(attempt)) break;
             attempt.offered = false;
-            attempt.inOpenEpoch = false;
             attempt.holdsShare = true;
             bytes += attempt.bytes;
             kept++;

@@ -385,9 +385,8 @@ public final class IngestService {
             lag.pushedBack(id, stream.queuedNanos());
             stream.abandon(whyItWaits(id));
         });
-        // Only at an early tick is an epoch open. Otherwise, if this node knows the tick's state, no epoch can take
-        // what it drops now.
-        if (!tick.isEarly() && tick.version() == version && !state.arrears().any()) {
+        // No epoch is open at a tick. So if this node knows the state of the tick, no epoch can take what it drops now.
+        if (tick.version() == version && !state.arrears().any()) {
             streams.forEach(this::refuseIfDropped);
             if (paused || gate.isClosed() || lacksRoom()) streams.forEach(this::refuseHeld);
             streams.forEach(this::refuseOutdated);

@@ -68,15 +68,14 @@ final class InputLag {
 
     /**
      * @param tickNanos by when the tick had been sent
-     * @param attempts those in the report, and those in the open epoch
      * @return the lag for the report
      */
-    long report(long tick, long tickNanos, List<Attempt> attempts) {
+    long report(long tick, long tickNanos, List<ToController.Range> ranges) {
         this.tick = tick;
         this.tickNanos = tickNanos;
         owed = true;
         offered.clear();
-        attempts.forEach(attempt -> offered.merge(attempt.stream, attempt.to, Math::max));
+        ranges.forEach(range -> offered.merge(range.stream(), range.span().to(), Math::max));
         progressReports.beginRound();
         watermarked = progressReports.streams();
         long waitNanos = context.host().stalledNanos() > 0 ? context.state().intervalNanos() / CATCH_UP_DIVISOR : 0;

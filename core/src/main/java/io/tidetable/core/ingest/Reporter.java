@@ -57,10 +57,6 @@ final class Reporter {
     private long tickNanos;
 
     private long startedByTick;
-
-    /** Whether the answer to an early tick waits for the open epoch to free the room that its blocks take. */
-    private boolean awaitsRoom;
-
     private long committed;
     /** When this node learnt of that commit. */
     private long committedNanos;
@@ -123,7 +119,6 @@ final class Reporter {
         committed = state.committed();
         tasks.reconcile();
         inTurn().forEach(this::route);
-        if (tick != null && awaitsRoom && committed >= tick.openEpoch()) cut(tick);
     }
 
     /** The streams, in the order in which they get the room that there is. */
@@ -151,7 +146,6 @@ final class Reporter {
         this.tick = tick;
         tickNanos = controllersClock.localAt(tick.sentNanos());
         startedByTick = NOT_YET;
-        awaitsRoom = false;
         long intervalNanos = state.intervalNanos();
         context.host()
                 .after(
@@ -188,10 +182,7 @@ final class Reporter {
     }
 
     private void reportIfRouted() {
-        if (tick == null || startedByTick == NOT_YET || tasks.liveRunningBefore(startedByTick)) return;
-        awaitsRoom = committed < tick.openEpoch()
-                && streams.stream().anyMatch(stream -> stream.turn.overdue && stream.hasUnrouted());
-        if (!awaitsRoom) report(tick);
+        if (tick != null && startedByTick != NOT_YET && !tasks.liveRunningBefore(startedByTick)) report(tick);
     }
 
     private void report(ToExecutor.Tick answered) {
@@ -200,8 +191,8 @@ final class Reporter {
         long now = context.now();
         List<ToController.Range> ranges = new ArrayList<>();
         StreamQuotas next = answered.quotas().or(quotas);
-        offer(false, answered.isEarly(), next, ranges, now);
-        offer(true, answered.isEarly(), next, ranges, now);
+        offer(false, next, ranges, now);
+        offer(true, next, ranges, now);
         tasks.flush(new ToExecutor.Offer(
                 answered.tick(),
                 ranges.stream().map(ToController.Range::attempt).toList()));
@@ -213,13 +204,11 @@ final class Reporter {
         }
         quotas = next;
         hasReported = true;
-        List<Attempt> offered =
-                tasks.started().stream().filter(attempt -> attempt.offered).toList();
         var age = new ToController.InputAge(
-                now - oldest, lag.report(answered.tick(), tickNanos, offered), OutsideLag.of(context));
+                now - oldest, lag.report(answered.tick(), tickNanos, ranges), OutsideLag.of(context));
         var input = new ToController.Input(ranges, demands, lag.takeBehind(), finished.take());
         long events = ranges.stream().mapToLong(ToController.Range::events).sum();
-        context.host().passed(EpochStep.REPORTED, answered.epoch(state), events);
+        context.host().passed(EpochStep.REPORTED, state.nextEpoch(), events);
         reporting.run();
         context.tellController(new ToController.Report(
                 answered.tick(), input, age, hasUpdates.getAsBoolean(), memory.get(), clocks(now)));
@@ -244,19 +233,12 @@ final class Reporter {
     /**
      * Offers the attempts of one kind that have been sent, as far as they continue their streams. They were routed under
      * the last shares. If those have fallen by over half since, as when an overload begins, the rest waits.
-     *
-     * @param early whether the open epoch has the last report's attempts
      */
-    private void offer(boolean bulk, boolean early, StreamQuotas next, List<ToController.Range> ranges, long now) {
+    private void offer(boolean bulk, StreamQuotas next, List<ToController.Range> ranges, long now) {
         long nodeRoom = context.tuning().epochBytes();
         Map<StreamId, Long> streamRoom = new HashMap<>();
         for (Attempt attempt : tasks.started()) {
-            // R1: the controller must see all of a stream's attempts from the first, to tell if one has lost to the
-            // open epoch's.
-            if (early && attempt.bulk) streamRoom.put(attempt.stream, 0L);
             if (attempt.bulk != bulk) continue;
-            attempt.inOpenEpoch = early && attempt.offered;
-            if (attempt.inOpenEpoch) continue;
             long room = streamRoom.getOrDefault(attempt.stream, 2 * next.bytes(bulk));
             // These get epochs that the other input has no part in, so that must not crowd them out.
             boolean apart =

@@ -158,10 +158,6 @@ public sealed interface ToController extends Message {
         public static final Outside NONE = new Outside(NO_DEAL, Sources.Lag.NONE);
     }
 
-    sealed interface TickAnswer extends ToController {
-        long tick();
-    }
-
     /**
      * The answer to a tick.
      *
@@ -169,7 +165,7 @@ public sealed interface ToController extends Message {
      */
     @Tag(0x4154)
     record Report(long tick, Input input, InputAge age, boolean hasUpdates, Memory memory, Clocks clocks)
-            implements TickAnswer {}
+            implements ToController {}
 
     /**
      * What a member has for the next epoch.
@@ -223,7 +219,7 @@ public sealed interface ToController extends Message {
      * @param nanos how long before the tick a producer was given the oldest event that the report's ranges lack
      */
     @Tag(0x2972)
-    record Lag(long tick, long nanos) implements TickAnswer {
+    record Lag(long tick, long nanos) implements ToController {
         public static final long FOLLOWS = -1;
     }
 

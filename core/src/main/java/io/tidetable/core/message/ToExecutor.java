@@ -18,8 +18,6 @@ import java.util.List;
 public sealed interface ToExecutor extends Message {
     /** What the controller tells all owners in each epoch. */
     sealed interface Order extends ToExecutor, FromController {
-        long tick();
-
         /** That of the state which the receiver must have reached. */
         long version();
     }
@@ -34,7 +32,6 @@ public sealed interface ToExecutor extends Message {
      * @param full the nodes that were at their memory limit at the last tick
      * @param checkpointsBehind the nodes whose checkpoints bulk input must wait for
      * @param laggingCopies the sources of the copies that the job looks up, and that had fallen behind at the last tick
-     * @param openEpoch for an early tick, the epoch that is still open. It has taken all of each member's last report. Otherwise 0.
      */
     @Tag(0xc5bd)
     record Tick(
@@ -49,18 +46,8 @@ public sealed interface ToExecutor extends Message {
             List<String> full,
             List<String> checkpointsBehind,
             @Since(Format.V9) Backpressure backpressure,
-            @Since(Format.V9) List<Integer> laggingCopies,
-            @Since(Format.V9) long openEpoch)
-            implements Order {
-        public boolean isEarly() {
-            return openEpoch > 0;
-        }
-
-        /** The epoch that it gathers input for. */
-        public long epoch(ClusterState state) {
-            return Math.max(openEpoch + 1, state.nextEpoch());
-        }
-    }
+            @Since(Format.V9) List<Integer> laggingCopies)
+            implements Order {}
 
     /**
      * @param manifest the admitted attempts, in the order in which their records are folded

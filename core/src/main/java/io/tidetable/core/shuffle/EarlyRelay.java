@@ -37,12 +37,8 @@ public final class EarlyRelay {
     /** From now on nothing more is passed on early for that epoch's tick. */
     public void opened(Grid over, ToExecutor.Open open) {
         grid = over;
-        staging.dropRelayedBefore(open.tick());
-        // Offers to an early tick may have come first.
-        if (readers.isEmpty() || open.tick() - tick >= 0) {
-            tick = open.tick();
-            done = true;
-        }
+        tick = open.tick();
+        done = true;
         int self = grid.placeOf(context.self().incarnation());
         readers = open.manifest().stream()
                 .map(ToExecutor.AttemptId::reader)

@@ -28,11 +28,8 @@ public final class Staging {
     private final Map<Key, Staged<Parcel>> toRelay = new HashMap<>();
     private final Map<Key, Staged<Parcel>> relayed = new HashMap<>();
 
-    /** A relay may pass on an early tick's blocks before this node has taken those of the open epoch. */
-    private final Map<OfTick, ToExecutor.RelayedEarly> relayedEarly = new HashMap<>();
-
-    private record OfTick(long relay, long tick) {}
-
+    /** The newest from each relay, by its incarnation. */
+    private final Map<Long, ToExecutor.RelayedEarly> relayedEarly = new HashMap<>();
     /** The sizes of all blocks that have come or are held for the later rounds, by epoch and round. */
     private final Map<Round, Long> shuffled = new HashMap<>();
 
@@ -87,7 +84,7 @@ public final class Staging {
                 for (ToExecutor.TaskParcel sent : blocks.parcels())
                     toRelay.put(key(from, sent.origin()), new Staged<>(sent.origin(), sent.parcel()));
             }
-            case ToExecutor.RelayedEarly early -> relayedEarly.put(new OfTick(from, early.tick()), early);
+            case ToExecutor.RelayedEarly early -> relayedEarly.put(from, early);
             case ToExecutor.Withdrawal(List<Long> attempts) ->
                 attempts.forEach(attempt -> toRelay.remove(new OfAttempt(new ToExecutor.AttemptId(from, attempt))));
             case ToExecutor.Shuffle(long epoch, int round, byte[] records, List<Integer> _) ->
@@ -110,12 +107,7 @@ public final class Staging {
     }
 
     Optional<ToExecutor.RelayedEarly> takeRelayedEarly(long relay, long tick) {
-        return Optional.ofNullable(relayedEarly.remove(new OfTick(relay, tick)));
-    }
-
-    /** No epoch opens for an earlier tick any more. */
-    void dropRelayedBefore(long tick) {
-        relayedEarly.keySet().removeIf(key -> key.tick - tick < 0);
+        return Optional.ofNullable(relayedEarly.remove(relay)).filter(early -> early.tick() == tick);
     }
 
     @Nullable

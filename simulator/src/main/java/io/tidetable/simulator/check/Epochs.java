@@ -45,8 +45,6 @@ public final class Epochs implements Watcher {
     public void sent(Server from, Server to, Message message) {
         calendarsWereStepped |= from.handicaps.wallStepMillis != 0;
         if (message instanceof ToExecutor.Tick tick) calendars.ticked(from, tick.tick());
-        if (message instanceof ToExecutor.Tick tick && tick.isEarly() && from.equals(to))
-            world.trace.count("early ticks", 1);
         if (message instanceof ToController.Overflowed) world.trace.count("overflows", 1);
         if (message instanceof ToExecutor.FetchBlock) world.trace.count("fetched blocks", 1);
         if (!(message instanceof ToExecutor.Opening open)) return;

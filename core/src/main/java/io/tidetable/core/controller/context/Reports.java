@@ -37,14 +37,10 @@ public final class Reports {
     }
 
     /** @param needed the participants whose reports the epoch needs. The others are asked only to make up a majority of calendars. */
-    public Set<Peer> toAsk(Predicate<Peer> needed) {
+    public void ticked(long now, Predicate<Peer> needed) {
         List<Peer> all = state.participants().stream().map(Member::peer).toList();
         List<Peer> some = all.stream().filter(needed).toList();
-        return new LinkedHashSet<>(some.size() > all.size() / 2 ? some : all);
-    }
-
-    public void ticked(long now, Set<Peer> asked) {
-        this.asked = asked;
+        asked = new LinkedHashSet<>(some.size() > all.size() / 2 ? some : all);
         reports.clear();
         tickNanos = now;
         closingNanos = now + 2 * state.intervalNanos();
@@ -158,17 +154,6 @@ public final class Reports {
             offered.put(member, streams);
         });
         return offered;
-    }
-
-    /**
-     * R1: whether a member has offered offsets that are committed. One that answers an early tick does not know what the open epoch
-     * takes from others. Its later ranges must not be admitted before it has compared its batches with the committed ones.
-     */
-    public boolean areOvertaken() {
-        return reports.values().stream()
-                .flatMap(report -> report.input().ranges().stream())
-                .anyMatch(range ->
-                        range.span().from() < state.stream(range.stream()).next());
     }
 
     public boolean hasUpdates() {

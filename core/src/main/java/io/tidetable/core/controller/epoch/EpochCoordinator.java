@@ -27,7 +27,6 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.meter.EpochStep;
 import io.tidetable.wire.Status;
-import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
@@ -38,16 +37,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Drives epochs through their phases. {@link InputAdmission} chooses what each takes, and {@link EpochTime}
+ * Drives epochs through their phases, one at a time. {@link InputAdmission} chooses what each takes, and {@link EpochTime}
  * dates it.
  *
  * <pre>
  * waiting -> gathering reports -> open -> committing -> waiting
- *            gathering reports -> waiting, if there is nothing to do, no room for the saved work, or a rival has overtaken a report
- * committing -> gathering reports, if an {@link EarlyTick} was sent while the epoch was open
+ *            gathering reports -> waiting, if there is nothing to do, or no room for the saved work
  * open -> overflowed, when a round is too large, a trial has ended or updates must go first, which the next decision aborts
  * gathering, open or overflowed -> waiting, when a decision raises the routing version
  * </pre>
@@ -85,9 +82,7 @@ public final class EpochCoordinator {
     private final StreamSpread spread = new StreamSpread();
     private final LastUpdates lastUpdates = new LastUpdates();
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
-    private final HeadStart headStart = new HeadStart();
     private Phase phase = Phase.WAITING;
-    private @Nullable EarlyTick earlyTick;
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
     private boolean quiet;
     private boolean trial;
@@ -96,22 +91,8 @@ public final class EpochCoordinator {
     /** Whether the epoch opened before all segments were active, or waited for a leaver. Its length then says nothing of its size. */
     private boolean early;
 
-    /** Whether the open epoch is of a kind that the next tick may overlap. */
-    private boolean overlaps;
-
-    /** From the commit before an early tick's epoch until that epoch opens. */
-    private boolean tickWasEarly;
-
-    /** The number of the newest tick, which may be an early one. */
     private long tick;
-
-    /** When the tick of the epoch under way was sent, and when its last report came. */
     private long tickNanos;
-
-    private long reportedNanos;
-
-    /** For how long all its reports lay waiting for the epoch before. That says nothing of its size or its owners. */
-    private long queuedNanos;
 
     /** From the tick before to the last one. */
     private long batchNanos;
@@ -157,81 +138,34 @@ public final class EpochCoordinator {
         if (phase == Phase.WAITING
                 && beat.isDue(now, freshness.awaitsAnswers())
                 && state.layout().staffed()) {
-            justEnded = false;
-            gather(now, sendTick(0, now));
+            gather(now);
         } else if (phase == Phase.GATHERING && reports.suffice(now)) {
-            justEnded = false;
             open(now);
         }
     }
 
-    /** Sends the next tick while the open epoch ends, if that is due. A proposal may be in flight. */
-    public void tickEarly() {
-        if (!overlaps || earlyTick != null || (phase != Phase.OPEN && phase != Phase.COMMITTING)) return;
-        long now = context.now();
-        if (headStart.dueNanos().orElse(Long.MAX_VALUE) > now || !beat.isDue(now, false)) return;
-        if (!freshness.hasAllLags()
-                || lastUpdates.areAwaited()
-                || disks.backpressure().stopsEvents()) return;
-        earlyTick = new EarlyTick(now, sendTick(epoch.epoch(), now));
-    }
-
-    /** Returns the members that it has asked. */
-    private Set<Peer> sendTick(long openEpoch, long now) {
+    private void gather(long now) {
+        phase = Phase.GATHERING;
+        justEnded = false;
+        batchNanos = now - tickNanos;
+        tickNanos = now;
         beat.ticked(now, state.intervalNanos());
+        requestIds.ticked(beat.latestNanos());
         Set<Peer> owners = Set.copyOf(state.layout().owners());
         // A newcomer is busy loading its code, and has no input before it has a lease.
-        Set<Peer> asked = reports.toAsk(member -> owners.contains(member) || leases.mayHaveHeldOne(member));
-        ToExecutor.Tick message = input.tick(++tick, openEpoch, disks.backpressure(), now);
-        passed(EpochStep.TICKING, message.epoch(state), 0);
-        asked.forEach(member -> context.send(member, message));
-        context.after(beat.latestNanos() - now, wake);
-        return asked;
-    }
-
-    private void gather(long sentNanos, Set<Peer> asked) {
-        phase = Phase.GATHERING;
-        batchNanos = sentNanos - tickNanos;
-        tickNanos = reportedNanos = sentNanos;
-        queuedNanos = 0;
-        requestIds.ticked(beat.latestNanos());
-        reports.ticked(sentNanos, asked);
+        reports.ticked(now, member -> owners.contains(member) || leases.mayHaveHeldOne(member));
         early = false;
-        // A second tick without an epoch would end the patience that late epochs earn.
-        if (!tickWasEarly) tasks.ticked();
-        tickWasEarly = false;
+        tasks.ticked();
         lastUpdates.ticked();
-        freshness.ticked(sentNanos, asked);
+        freshness.ticked(now, reports.asked());
+        passed(EpochStep.TICKING, state.nextEpoch(), 0);
+        ToExecutor.Tick message = input.tick(++tick, disks.backpressure(), now);
+        reports.asked().forEach(member -> context.send(member, message));
+        context.after(beat.latestNanos() - now, wake);
     }
 
-    /** Call once the epoch that it overlapped has been accounted for. */
-    private void gather(EarlyTick next) {
-        if (headStart.isOutdated(context.now() - next.sentNanos(), state.intervalNanos())) {
-            beat.tickAtOnce(context.now());
-            return;
-        }
-        gather(next.sentNanos(), next.asked());
-        tickWasEarly = true;
-        next.answers().forEach(answer -> take(answer.from(), answer.message(), answer.nanos()));
-        if (reports.fromAll()) queuedNanos = context.now() - reportedNanos;
-    }
-
-    public void answered(Peer from, ToController.TickAnswer answer) {
-        if (answer.tick() != tick) return;
-        if (earlyTick == null) take(from, answer, context.now());
-        else earlyTick.answers().add(new EarlyTick.Answer(from, answer, context.now()));
-    }
-
-    private void take(Peer from, ToController.TickAnswer answer, long arrivalNanos) {
-        switch (answer) {
-            case ToController.Report report -> reported(from, report, arrivalNanos);
-            case ToController.Lag lag -> {
-                if (freshness.lagged(from, lag.nanos())) leases.renewAll();
-            }
-        }
-    }
-
-    private void reported(Peer from, ToController.Report report, long arrivalNanos) {
+    public void reported(Peer from, ToController.Report report) {
+        if (report.tick() != tick) return;
         if (phase != Phase.GATHERING) {
             // An epoch that went without this report makes no read fresh, so the next one does not wait for the beat.
             if (reports.wasLeftOut(from)) beat.tickAtOnce(context.now());
@@ -239,19 +173,15 @@ public final class EpochCoordinator {
         }
         if (report.age().lagNanos() != ToController.Lag.FOLLOWS)
             freshness.lagged(from, report.age().lagNanos());
-        reportedNanos = arrivalNanos;
-        tasks.reported(from, report, arrivalNanos - tickNanos);
+        tasks.reported(from, report, context.now() - tickNanos);
         reports.add(from, report);
     }
 
+    public void lagged(Peer from, ToController.Lag lag) {
+        if (lag.tick() == tick && freshness.lagged(from, lag.nanos())) leases.renewAll();
+    }
+
     private void open(long now) {
-        if (reports.areOvertaken()) {
-            phase = Phase.WAITING;
-            beat.tickAtOnce(now);
-            advance();
-            return;
-        }
-        tickWasEarly = false;
         if (!time.read(reports, tickNanos)) {
             phase = Phase.WAITING;
             return;
@@ -286,10 +216,6 @@ public final class EpochCoordinator {
         early = !state.layout().settled();
         prepared.clear();
         trial = admitted.isTrial();
-        headStart.opened(reportedNanos - tickNanos);
-        overlaps = !Format.V9.isAfter(state.format())
-                && headStart.isWorthwhile(state.intervalNanos())
-                && input.allowsEarlyTick(reports);
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
         passed(EpochStep.OPENING, epoch.epoch(), input.manifest().events());
         var message = ToExecutor.Opening.of(
@@ -333,14 +259,7 @@ public final class EpochCoordinator {
     }
 
     public void prepared(Peer from, ToController.Prepared report) {
-        if (phase != Phase.OPEN || report.epoch() != epoch.epoch()) return;
-        prepared.put(from, report);
-        if (prepared.size() > 1) return;
-        headStart.firstPrepared(context.now());
-        long dueNanos = headStart.dueNanos().orElseThrow();
-        // The beat wakes the controller by itself.
-        if (overlaps && dueNanos > Math.max(context.now(), beat.earliestNanos()))
-            context.after(dueNanos - context.now(), wake);
+        if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) prepared.put(from, report);
     }
 
     public void overflowed(ToController.Overflowed report) {
@@ -425,10 +344,9 @@ public final class EpochCoordinator {
                 prepared.values().stream().anyMatch(report -> report.shuffled().spilledBytes() > 0);
         time.committed(early, spilled && context.now() - openNanos > state.intervalNanos());
         finish(true);
-        headStart.committed(context.now());
         // One owner reads all of a large batch, or spills for a hot key, so such an epoch says nothing of who is slow.
         if (!input.heldWorkBack() && !spilled)
-            tasks.committed(prepared, openNanos - tickNanos - queuedNanos, preparedNanos - tickNanos - queuedNanos);
+            tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         spreadStreams();
         lastUpdates.committed();
         costs.committed(prepared.values());
@@ -453,9 +371,6 @@ public final class EpochCoordinator {
                 millis(openNanos - tickNanos),
                 millis(preparedNanos - openNanos),
                 millis(context.now() - preparedNanos)));
-        EarlyTick next = earlyTick;
-        earlyTick = null;
-        if (next != null) gather(next);
     }
 
     /** Just after a commit, producers have least to send again. */
@@ -479,7 +394,7 @@ public final class EpochCoordinator {
         phase = Phase.WAITING;
         justEnded = true;
         if (caughtUp && !state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
-        if (!early) input.took(context.now() - tickNanos - queuedNanos, batchNanos, reports);
+        if (!early) input.took(context.now() - tickNanos, batchNanos, reports);
         leases.renewAll();
     }
 
@@ -490,7 +405,6 @@ public final class EpochCoordinator {
         if (wasOpen || phase == Phase.OVERFLOWED) context.tally().abortedEpochs++;
         if (phase != Phase.WAITING) beat.tickAtOnce(context.now());
         phase = Phase.WAITING;
-        earlyTick = null;
         return wasOpen;
     }
 
@@ -507,7 +421,7 @@ public final class EpochCoordinator {
         return input.full();
     }
 
-    /** True once after each epoch, and each tick that needed none, if it is asked before the next epoch goes on. */
+    /** True once after each epoch, and each tick that needed none, if it is asked before the next tick. */
     public boolean takeEnd() {
         boolean ended = justEnded;
         justEnded = false;
@@ -524,9 +438,9 @@ public final class EpochCoordinator {
         return (phase == Phase.WAITING && quiet) || !state.layout().settled() || isOverdue();
     }
 
-    /** Whether the beat allows the next tick, or that has been sent early. */
+    /** Whether the beat allows the next tick. */
     public boolean isTickDue() {
-        return phase == Phase.GATHERING || context.now() >= beat.earliestNanos();
+        return context.now() >= beat.earliestNanos();
     }
 
     /** Whether the epoch under way has taken over an interval. */

@@ -119,13 +119,8 @@ public final class Freshness {
         long intervalNanos = state.intervalNanos();
         return context.now() + intervalNanos / COMMIT_DIVISOR < Lease.freshUntil(freshNanos, intervalNanos)
                 && missing.noneSince(tickNanos)
-                && hasAllLags()
+                && lagNanos.keySet().containsAll(asked)
                 && lagNanos.values().stream().allMatch(nanos -> nanos <= intervalNanos / CAUGHT_UP_DIVISOR);
-    }
-
-    /** Whether every member has said how old the input is that its answer to the latest tick lacks. The next tick ends that question. */
-    public boolean hasAllLags() {
-        return lagNanos.size() >= asked.size() && lagNanos.keySet().containsAll(asked);
     }
 
     /** Whether the last epoch has ended, and some member has yet to say how old the input is that it lacks. */

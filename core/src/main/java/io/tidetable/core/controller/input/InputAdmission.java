@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Decides which input each epoch takes. A tick tells the members how much of each stream to offer, and which streams are
@@ -77,26 +76,7 @@ public final class InputAdmission {
         return state.streams().isEmpty();
     }
 
-    /**
-     * Whether the next tick may come while the open epoch runs. That epoch must be an ordinary one that has taken all that was offered,
-     * since the members offer only what follows. And nothing that the tick says may depend on the epoch's outcome, as watermarks and
-     * feeds' gates do. Members refuse held input only between epochs, so it must not be pushed back on either.
-     */
-    public boolean allowsEarlyTick(Reports reports) {
-        Catalog catalog = state.job().catalog();
-        return admitsInput
-                && full.isEmpty()
-                && reports.fromAll()
-                && manifest.leftOut().isEmpty()
-                && manifest.discarded() == 0
-                && reports.demands().stream().noneMatch(ToController.Demand::bulk)
-                && !state.job().spec().paused()
-                && catalog.feeds().followed().isEmpty()
-                && IntStream.range(0, catalog.sources().size()).noneMatch(catalog::hasEventTime);
-    }
-
-    /** @param openEpoch as in {@link ToExecutor.Tick} */
-    public ToExecutor.Tick tick(long number, long openEpoch, Backpressure latest, long nowNanos) {
+    public ToExecutor.Tick tick(long number, Backpressure latest, long nowNanos) {
         backpressure = latest;
         if (latest.stopsEvents()) stoppedNanos = nowNanos;
         if (latest.stopsEvents() || nowNanos - stoppedNanos > RECENT_NANOS) recentBackpressure = latest;
@@ -115,8 +95,7 @@ public final class InputAdmission {
                 full,
                 checkpointsBehind,
                 backpressure,
-                laggingCopies,
-                openEpoch);
+                laggingCopies);
     }
 
     /** Call with the answers to each tick. Returns whether a lack of room keeps the saved work, and so any epoch, from running. */
