@@ -41,6 +41,15 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Before the guard refuses a record, it clears soft references by an allocation that must fail. If the heap fills up just then, the collector may refuse a thread of the node too, which ends the node. A record may still wait 30 s for heap if it blocks the heap's holder through a semaphore or a chain of locks.
 - A named job's first jar still goes through the control log in one record.
 
+## A wrong check in the simulator
+
+Seed 3007545 fails on `a7ea07eb6` with "OnTime: timers lag behind both batch time and most calendars". The product is right, and the check is unchanged.
+
+- `Calendars.ticked` forgets a controller's answers whenever that controller sends a tick with another number. When deputies change, the controller sends unconfirmed mail again, and that mail may hold an older tick.
+- Here the tick before was sent again after two members had answered. The controller took the lower median of all 12 answers, which ended in 5,006 ms. The check took that of the last 10, which ended in 5,014 ms.
+- The 8 ms showed only because the calendars had been stepped back by an hour, so that timers went by them.
+- The same slip can make the check skip an epoch, if it is left with no majority. To mend it, keep the answers by controller and tick, and look them up by the opening's tick.
+
 ## Seen once
 
 - The script of [SIGTERM for 15 of 20 nodes](bugs/members-sigterm-of-many-skips-handover.md) failed once after its fix, at low priority on cores that were filled four times over. `status` named no problem, but a node did not answer the export, so no row was compared. Its nodes' logs were not kept. At normal priority, all 15 nodes handed over and were wiped, and every row was there.

@@ -149,6 +149,20 @@ class JournalTest {
     }
 
     @Test
+    void oneSnapshotFreesWhatAnOutageHasAppended() throws IOException {
+        var rig = new Rig(2);
+        rig.storage.journal().append(new byte[1_000_000], () -> {});
+        rig.settle();
+        rig.storage.journal().snapshot(new byte[] {7});
+        rig.settle();
+        assertThat(rig.disk.usedBytes()).isLessThan(10_000);
+
+        rig.crash();
+        rig.open();
+        assertThat(rig.storage.journal().recover()).containsExactly(new byte[] {7});
+    }
+
+    @Test
     void filesShrinkAgainAfterALargeSnapshot() throws IOException {
         var rig = new Rig(2);
         for (int bytes : new int[] {1_000_000, 10, 10}) {

@@ -149,6 +149,7 @@ public final class FileJournal implements Journal {
             files.deleteIdle();
             folder.tasks().post(() -> purges.forEach(Runnable::run));
         }
+        files.deleteIdleIfOversize();
         if (keepsDraining()) drainLater();
     }
 }

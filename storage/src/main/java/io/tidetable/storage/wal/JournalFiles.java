@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Used by one thread at a time, but for {@link #verify}.
  */
 public final class JournalFiles {
-    /** A file that a large snapshot grew to this many times the usual size is made anew. */
+    /** A file that a large snapshot or an outage grew to this many times the usual size is made anew. */
     static final int OVERSIZE = 4;
 
     private static final long MAX_LEAP = (1 << 24) - 1;
@@ -178,8 +178,7 @@ public final class JournalFiles {
         // It is opened anew, since a file that was deleted or replaced meanwhile would take writes that no recovery
         // finds.
         if (files[current] != null) file(current).close();
-        if (sizes[current] > (long) OVERSIZE * folder.sizes().journalBytes())
-            folder.disk().delete(name);
+        if (isOversize(current)) folder.disk().delete(name);
         files[current] = folder.disk().open(name);
         resize(current, file(current).size());
         if (sizes[current] == 0) folder.disk().syncFolder();
@@ -187,6 +186,15 @@ public final class JournalFiles {
         nextIndex = 0;
         baseRecords = base;
         end = 0;
+    }
+
+    /** A quiet node may never switch back, so this does not wait for the file's next turn. All of the one in use must be synced. */
+    void deleteIdleIfOversize() throws IOException {
+        if (isOversize(1 - current)) deleteIdle();
+    }
+
+    private boolean isOversize(int turn) {
+        return sizes[turn] > (long) OVERSIZE * folder.sizes().journalBytes();
     }
 
     /** Deletes, for good, the file that is not in use. All of the one in use must be synced. */
