@@ -515,7 +515,8 @@ class DeadLetterTest {
                                 sourceOf(letter.getValue(), rig),
                                 ((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1),
                                 outOfOrder,
-                                false))
+                                false,
+                                ""))
                         .toArray(byte[][]::new));
     }
 

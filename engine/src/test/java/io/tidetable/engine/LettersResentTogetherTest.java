@@ -117,6 +117,32 @@ class LettersResentTogetherTest {
     }
 
     @Test
+    void theOrderOfTwoStreamsLettersOfOneEpochIsNotKnown() {
+        mended = true;
+        rig.send(
+                        Catalog.LETTER_SOURCE,
+                        BatchKind.RESENT_LETTERS,
+                        readLetter(0, "support", "live"),
+                        readLetter(1, "warehouse", "packed"))
+                .commit();
+
+        assertState("live", KEPT);
+    }
+
+    @Test
+    void oneStreamsLettersOfOneEpochGoThrough() {
+        mended = true;
+        rig.send(
+                        Catalog.LETTER_SOURCE,
+                        BatchKind.RESENT_LETTERS,
+                        readLetter(0, "warehouse", "live"),
+                        readLetter(1, "warehouse", "packed"))
+                .commit();
+
+        assertState("packed");
+    }
+
+    @Test
     void aLiveEventBetweenTwoLettersIsNotUndone() {
         send("quick", "older").commit();
         send("slow", "newer").commit();
@@ -152,6 +178,12 @@ class LettersResentTogetherTest {
     private Rig send(String source, String... states) {
         return rig.send(
                 source, Stream.of(states).map(state -> Packing.pack("i", state)).toArray(byte[][]::new));
+    }
+
+    /** An event that failed before the first shuffle, after the row's last write. */
+    private byte[] readLetter(int partition, String stream, String state) {
+        byte[] key = Packing.utf8(partition + "-" + (rig.committed + 1) + "-0");
+        return Resent.entryOf(key, Resent.READING, "quick", Packing.pack("i", state), false, false, stream);
     }
 
     /** Stage by stage, and each stage's letters in the order of their keys. */

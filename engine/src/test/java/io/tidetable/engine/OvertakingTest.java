@@ -8,6 +8,7 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.Span;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** R4: where the catalog says that no event can overtake another, one epoch gives the same rows as an epoch for each event. */
@@ -35,9 +37,11 @@ class OvertakingTest {
         final List<Flow> flows = new ArrayList<>();
         final List<Table> tables = new ArrayList<>();
         final List<IntegerField> cells = new ArrayList<>();
+        final JobBuilder job;
         int stages;
 
         Parts(JobBuilder job) {
+            this.job = job;
             records = job.schema("records");
             key = records.string("key");
             value = records.integer("value");
@@ -83,6 +87,16 @@ class OvertakingTest {
                     "s" + stages++,
                     tables.get(table),
                     (record, row, _) -> row.add(cells.get(table), record.get(value)));
+        }
+
+        void output(Flow... feeders) {
+            Output output = job.output("out", Duration.ofHours(1));
+            StringField who = output.key();
+            Stream.of(feeders)
+                    .map(from -> from.map(output, (record, to) -> to.set(who, record.get(key))))
+                    .reduce(Flow::union)
+                    .orElseThrow()
+                    .sendTo(output);
         }
 
         Flow a() {
@@ -138,6 +152,18 @@ class OvertakingTest {
                 }))
                 .contains("a passes a")
                 .doesNotContain("b passes b");
+    }
+
+    @Test
+    void anOutputHasNoOrderBetweenACombiningStageAndAnotherFeeder() {
+        assertThat(overtakings(parts -> parts.output(parts.sum(parts.a(), 0), parts.b())))
+                .containsExactly("b passes a", "a passes b");
+    }
+
+    @Test
+    void anOutputWithOneFeederHoldsNothingBack() {
+        assertThat(overtakings(parts -> parts.output(parts.sum(parts.a().union(parts.b()), 0))))
+                .isEmpty();
     }
 
     @Test

@@ -211,10 +211,10 @@ public final class ResendCommand extends OneJobCommand {
 
         var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE), BatchKind.RESENT_LETTERS);
         ResendStream stream = pending.stream;
-        boolean foreign = pending.marks.hasForeignLetters()
-                && RevisedRules.holdIn(client.map().catalog());
+        boolean revised = RevisedRules.holdIn(client.map().catalog());
+        boolean foreign = revised && pending.marks.hasForeignLetters();
         for (var letters = due.iterator(); letters.hasNext(); ) {
-            pack(client, letters.next(), foreign).ifPresent(event -> batch.addPacked(event, 0, event.length));
+            pack(client, letters.next(), revised, foreign).ifPresent(event -> batch.addPacked(event, 0, event.length));
             boolean full = batch.sizeBytes() >= BATCH_BYTES || batch.count() == BATCH_LETTERS;
             if (batch.count() == 0 || (!full && letters.hasNext())) continue;
             if (!stream.send(client, batch)) return false;
@@ -228,15 +228,17 @@ public final class ResendCommand extends OneJobCommand {
         return !letter.taker().isEmpty() && !letter.stage().equals(SinkState.STAGE);
     }
 
-    private Optional<byte[]> pack(Tidetable client, DeadLetter letter, boolean foreign) {
+    private Optional<byte[]> pack(Tidetable client, DeadLetter letter, boolean revised, boolean foreign) {
         byte[] key = letter.identity().array();
         if (!letter.undecoded()) {
             ReleasedBatch.Letter held = letter.held();
-            return Optional.of(Resent.entryOf(key, held.stage(), letter.taker(), held.record(), outOfOrder, foreign));
+            String stream = revised ? letter.unorderedStream() : "";
+            return Optional.of(
+                    Resent.entryOf(key, held.stage(), letter.taker(), held.record(), outOfOrder, foreign, stream));
         }
         // Its partition has been read on since, so the record would come after its key's later ones.
         if (!outOfOrder) return Optional.empty();
-        var resent = new Resent(key, letter.stage(), letter.taker(), BatchKind.KAFKA_RECORDS, true, foreign);
+        var resent = new Resent(key, letter.stage(), letter.taker(), BatchKind.KAFKA_RECORDS, true, foreign, "");
         return decoder(client, letter).map(decoder -> {
             decoder.batch().clear();
             decoder.addAgain(letter.record());

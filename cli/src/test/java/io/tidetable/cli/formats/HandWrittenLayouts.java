@@ -76,7 +76,7 @@ final class HandWrittenLayouts {
         add("codec", Codec.of(Scalars.class).encode(new Scalars(true, 1, 2, 3.5, "é", Map.of("k", List.of(4L)))));
         byte[] head = new byte[64];
         add("list-of-reads", Arrays.copyOf(head, ReadList.putHead(head, 0, 1, 300, true, 5)));
-        add("resent-letter", Resent.entryOf(BODY, "stage", "source", new byte[] {1, 2}, true, false));
+        add("resent-letter", Resent.entryOf(BODY, "stage", "source", new byte[] {1, 2}, true, false, ""));
         add("rejected-record", new Rejected("cause", BODY).toEntry());
         add("kafka-stamp", KafkaEntry.stamp(1234));
         for (KafkaEntry entry : List.of(KafkaEntry.EVENT, KafkaEntry.BUNDLE, KafkaEntry.REJECTED))

@@ -27,7 +27,10 @@ public final class Overtakers {
         OF_FIGURES
     }
 
-    private record Visit(int stage, Order order) {}
+    /** @param feeder what sends the records: a stage's id, the complement of a watch's position, or {@link #SOURCE} */
+    private record Visit(int stage, Order order, int feeder) {}
+
+    private static final int SOURCE = Integer.MIN_VALUE;
 
     private final Plan plan;
 
@@ -43,7 +46,10 @@ public final class Overtakers {
             SourceKind kind = SourceKind.of(inlet.name());
             if (kind instanceof SourceKind.Declared || kind instanceof SourceKind.Import)
                 paths.follow(
-                        inlet.steps(), Order.OF_EVENTS, reached.computeIfAbsent(inlet.name(), _ -> new HashSet<>()));
+                        inlet.steps(),
+                        SOURCE,
+                        Order.OF_EVENTS,
+                        reached.computeIfAbsent(inlet.name(), _ -> new HashSet<>()));
         }
         Map<String, List<String>> overtakers = new TreeMap<>();
         reached.forEach((earlier, visits) -> overtakers.put(
@@ -55,23 +61,26 @@ public final class Overtakers {
         return overtakers;
     }
 
-    private void follow(List<Step> steps, Order order, Set<Visit> reached) {
-        Reach.forEachSend(steps, id -> visit(id, plan.stages().get(id).merge() == null ? order : Order.LOST, reached));
+    private void follow(List<Step> steps, int feeder, Order order, Set<Visit> reached) {
+        Reach.forEachSend(
+                steps, id -> visit(id, feeder, plan.stages().get(id).merge() == null ? order : Order.LOST, reached));
     }
 
-    private void visit(int id, Order order, Set<Visit> reached) {
-        if (!reached.add(new Visit(id, order))) return;
+    private void visit(int id, int feeder, Order order, Set<Visit> reached) {
+        if (!reached.add(new Visit(id, order, feeder))) return;
         Plan.Stage stage = plan.stages().get(id);
-        follow(stage.then(), order, reached);
+        follow(stage.then(), id, order, reached);
         if (onlyReads(stage)) return;
         // Indexes, histories and copies take each row's changes in the order in which the row had them.
-        for (Watch watch : plan.watches())
+        for (int position = 0; position < plan.watches().size(); position++) {
+            Watch watch = plan.watches().get(position);
             if (watch.table() == stage.table() && watch.taker() == Watch.Taker.JOB)
-                follow(watch.then(), Order.LOST, reached);
+                follow(watch.then(), ~position, Order.LOST, reached);
+        }
         for (WindowedTable table : plan.windowed())
             for (WindowedTable.Running window : table.running())
                 if (window.paneTable() == stage.table() && isInBatchTime(window))
-                    visit(window.showStage(), Order.OF_FIGURES, reached);
+                    visit(window.showStage(), id, Order.OF_FIGURES, reached);
     }
 
     private boolean isInBatchTime(WindowedTable.Running running) {
@@ -91,8 +100,10 @@ public final class Overtakers {
         if (earlier.order == Order.OF_FIGURES && later.order == Order.OF_FIGURES) return true;
         if (first.round() != second.round()) return first.round() < second.round();
         if (earlier.order == Order.OF_EVENTS && later.order == Order.OF_EVENTS) return true;
-        // A merge gives the same in any order, and an output promises none to records of different keys.
-        return earlier.stage == later.stage && (first.merge() != null || first.fold() instanceof OutputLog);
+        if (earlier.stage != later.stage) return false;
+        // A merge gives the same in any order. One feeder keeps the order of each of its rows, which an output usually
+        // has as its keys.
+        return first.merge() != null || (first.fold() instanceof OutputLog && earlier.feeder == later.feeder);
     }
 
     private static boolean onlyReads(Plan.Stage stage) {

@@ -11,6 +11,7 @@ import io.tidetable.wire.catalog.UnnamedChanges;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Resent;
 import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.StreamKind;
 import io.tidetable.wire.upgrade.ReleasedBatch;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -82,6 +83,14 @@ public record DeadLetter(
     private long firstEpoch() {
         long first = Resent.failedEpoch(key());
         return first == 0 ? place.epoch() : first;
+    }
+
+    /**
+     * The stream of a read task's letter, if its place among its epoch's other streams is not known. Pipelined posts are folded in their
+     * own order, while Kafka's partitions have none to keep. Otherwise empty.
+     */
+    public String unorderedStream() {
+        return StreamKind.of(place.stream()).isKafka() ? "" : place.stream();
     }
 
     /** Whether it holds a {@link KeptRecord}, and not a packed event. */

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  * job also removes the letter, so a letter is gone if and only if it has been taken.
  *
  * <pre>
- * the letter's key, stage and source, each behind its length | the kind's ordinal, plus 64 if out of order and 32 if foreign | a {@link Packed} batch of that kind
+ * the letter's key, stage and source, each behind its length | the kind's ordinal, plus 64 if out of order, 32 if foreign and 16 if a stream follows
+ * | perhaps the stream, behind its length | a {@link Packed} batch of that kind
  * </pre>
  *
  * The batch is the letter's record, or what was decoded from it.
@@ -25,10 +26,12 @@ import java.util.regex.Pattern;
  * @param outOfOrder whether the user accepts that the record may undo a newer one. Otherwise a change stays a letter, and so does a
  *     firing that left no mark in its row, or whose mark a fold has read.
  * @param foreign whether the letter may come from another cluster, whose epochs say nothing here. Only under the revised rules.
+ * @param stream empty, or the stream in which a read task's record came. Only under the revised rules.
  */
-public record Resent(byte[] key, String stage, String source, BatchKind kind, boolean outOfOrder, boolean foreign) {
+public record Resent(
+        byte[] key, String stage, String source, BatchKind kind, boolean outOfOrder, boolean foreign, String stream) {
     /** Added to the kind's ordinal. */
-    private static final int OUT_OF_ORDER = 64, FOREIGN = 32;
+    private static final int OUT_OF_ORDER = 64, FOREIGN = 32, HAS_STREAM = 16;
 
     /**
      * A partition, an epoch, a count, and perhaps a time. If the record was resent and failed again, the epoch of its first failure follows,
@@ -65,7 +68,7 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
             "the row may have been written since the record first failed, and the record would ";
 
     public Resent(byte[] key, String stage, String source, BatchKind kind) {
-        this(key, stage, source, kind, false, false);
+        this(key, stage, source, kind, false, false, "");
     }
 
     /** The epoch in which the record first failed, or 0 if that is not known. */
@@ -82,13 +85,13 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
 
     /**
      * Names the letters among which this one's place is known: those that one stage made in one epoch and partition. For a read task's
-     * letters the partition does not matter, since their offsets give their order.
+     * letters the stream stands for the partition, since only their offsets give their order.
      */
     public String queue() {
         String name = new String(key, StandardCharsets.UTF_8);
         Matcher parts = KEY.matcher(name);
         if (!parts.lookingAt()) return name;
-        String partition = isReading(stage) ? "" : parts.group("partition");
+        String partition = isReading(stage) ? stream : parts.group("partition");
         return String.join("\n", stage, source, parts.group("epoch"), partition, parts.group("queue"));
     }
 
@@ -99,13 +102,19 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
 
     /** The entry that sends a letter again whose record is packed. */
     public static byte[] entryOf(byte[] key, String stage, String source, byte[] record) {
-        return entryOf(key, stage, source, record, false, false);
+        return entryOf(key, stage, source, record, false, false, "");
     }
 
     public static byte[] entryOf(
-            byte[] key, String stage, String source, byte[] record, boolean outOfOrder, boolean foreign) {
+            byte[] key,
+            String stage,
+            String source,
+            byte[] record,
+            boolean outOfOrder,
+            boolean foreign,
+            String stream) {
         BatchKind kind = stage.equals(READING_DATED_ROW) ? BatchKind.DATED_ROWS : BatchKind.EVENTS;
-        return new Resent(key, isReading(stage) ? READING : stage, source, kind, outOfOrder, foreign)
+        return new Resent(key, isReading(stage) ? READING : stage, source, kind, outOfOrder, foreign, stream)
                 .toEntry(stage.equals(READING_BUNDLE) ? record : Packed.sized(record));
     }
 
@@ -119,19 +128,28 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind, bo
         String stage = new String(next(bytes, in), StandardCharsets.UTF_8);
         String source = new String(next(bytes, in), StandardCharsets.UTF_8);
         int form = bytes[in.skip(1)];
-        int kind = form & ~(OUT_OF_ORDER | FOREIGN);
+        int kind = form & ~(OUT_OF_ORDER | FOREIGN | HAS_STREAM);
         if (kind < 0 || kind >= BatchKind.values().length || kind == BatchKind.RESENT_LETTERS.ordinal())
             throw new MalformedException("a dead letter holds no batch of kind " + kind);
+        String stream = (form & HAS_STREAM) == 0 ? "" : new String(next(bytes, in), StandardCharsets.UTF_8);
         return new Resent(
-                key, stage, source, BatchKind.values()[kind], (form & OUT_OF_ORDER) != 0, (form & FOREIGN) != 0);
+                key,
+                stage,
+                source,
+                BatchKind.values()[kind],
+                (form & OUT_OF_ORDER) != 0,
+                (form & FOREIGN) != 0,
+                stream);
     }
 
     public byte[] toEntry(byte[] batch) {
+        int flags = (outOfOrder ? OUT_OF_ORDER : 0) + (foreign ? FOREIGN : 0) + (stream.isEmpty() ? 0 : HAS_STREAM);
         return Packed.concat(
                 Packed.sized(key),
                 Packed.sized(stage.getBytes(StandardCharsets.UTF_8)),
                 Packed.sized(source.getBytes(StandardCharsets.UTF_8)),
-                new byte[] {(byte) (kind.ordinal() + (outOfOrder ? OUT_OF_ORDER : 0) + (foreign ? FOREIGN : 0))},
+                new byte[] {(byte) (kind.ordinal() + flags)},
+                stream.isEmpty() ? new byte[0] : Packed.sized(stream.getBytes(StandardCharsets.UTF_8)),
                 batch);
     }
 
