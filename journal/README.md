@@ -227,6 +227,7 @@ Each page records one decision or check: the problem, the options with their num
 - [The final figures of 0.7.0](final-figures-0.7.md). The details of its figures.
 - [Figures from before 0.9.0](figures-before-0.9.md). What the manual said of speed until that release.
 - [Measuring 0.9.0](measuring-0.9.md). Every run of the release, and why the rehearsal and the early fence stay.
+- [Eight cores in 0.10.0](eight-cores-in-0.10.md). Every run against 0.9.0. Reads are fresh at 2x on the standard load, but no load counts as held.
 - [What the fixes of 0.8.0 cost](cost-of-0.8.md). What the fixes of 0.8.0 cost.
 - [An hour's soak](soak.md). An hour's run, whose last eight minutes missed the service levels.
 
