@@ -154,6 +154,7 @@ Each page records one decision or check: the problem, the options with their num
 - [Where the time goes on the biggest night](where-the-time-goes.md). Each phase of an epoch on a fleet, beside its limit.
 - [Sharing out work by measured speed](work-by-speed.md). Owners get partitions by their measured speed.
 - [Two releases on one fleet](two-releases-on-a-fleet.md). No release keeps 1x fresh on 68 small servers, and three checked runs at 20 million events a second.
+- [Overlapping epochs on a fleet](overlap-on-a-fleet.md). Overlap showed no gain, and 0.10.0 beside 0.9.0 on 68 and 30 servers.
 
 ## Jobs
 
@@ -234,6 +235,7 @@ Each page records one decision or check: the problem, the options with their num
 ## Checks and reviews
 
 - [The first checks of 0.10.0](first-checks-of-0.10.md). What testing found in 0.9.0 and in the fixes, and which tests changed.
+- [The second checks of 0.10.0](second-checks-of-0.10.md). The speed work under faults, and the fixes beside it.
 - [What the fixes of 0.10.0 cost](cost-of-0.10.md). The main job at 1x, in turn with 0.9.0.
 - [Open leads](open-leads.md). Suspicions that no test has confirmed.
 - [Cases that no program can tell](cases-that-no-program-can-tell.md). Known wrong answers that became definitions, with their proofs.

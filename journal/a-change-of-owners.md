@@ -124,5 +124,5 @@ For the first 40 s they committed 4.4 million events a second, against 2.7 milli
 
 1. **The first epoch takes 700 to 800 ms.** In the second after a death, the compilers took 2.1 to 2.8 of ten cores, against 0.4 before, and one core was idle.
 2. **The repair keeps epochs twice as slow for six seconds.** The threads that read history took 1.0 to 1.6 of those ten cores, probably because a partition's lineage is one small chunk for each epoch.
-3. **A round of moves costs a fleet its planning and one more record,** 140 to 280 ms on 68 small servers, and voids the [early tick](overlapping-epochs.md). Moves that were planned while the epoch runs could share its commit's record. That was not built.
+3. **A round of moves costs a fleet its planning and one more record,** 140 to 280 ms on 68 small servers. Moves that were planned while the epoch runs could share its commit's record. That was not built.
 4. **A moved partition's next checkpoint is still a base,** and a new term still abandons a checkpoint. Writing checkpoints took under 0.2 cores after the death, so we left that alone.

@@ -25,6 +25,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - `rewind --to` a time past retention starts at the earliest record without a word. A deploy that leaves a Kafka source with one bytes field gives that field the whole value.
 - `restore` and `import` date records by the clock of the command's machine. An interrupted `extract` of an output leaves a cut file under its final name.
 - `accept-clock` may shorten a `key-lifetime` of over 2,048 intervals.
+- A backup that overlaps an erasure can miss a key's mark of the erased row. Resent `(read)` letters of two pipelined streams run in the order of the streams' names, which matters to a fold that depends on the old value.
 
 ## Possible stops, only read
 
@@ -52,6 +53,7 @@ Seed 3007545 fails on `a7ea07eb6` with "OnTime: timers lag behind both batch tim
 
 ## Seen once
 
+- On 30 servers, [one load machine's streams stayed up to 9 s behind](overlap-on-a-fleet.md#the-biggest-night) for a minute, while epochs were on time. On that fleet, 0.10.0 had more stale reads than 0.9.0 in three pairs of three.
 - The script of [SIGTERM for 15 of 20 nodes](bugs/members-sigterm-of-many-skips-handover.md) failed once after its fix, at low priority on cores that were filled four times over. `status` named no problem, but a node did not answer the export, so no row was compared. Its nodes' logs were not kept. At normal priority, all 15 nodes handed over and were wiped, and every row was there.
 - `scenario dead-wide-node` at full size [timed out while it prepared its cluster](measuring-0.9.md#the-node-with-8-gb).
 - While every node lost 0.5% of its packets, [a paused owner was still fenced after 58 s](final-check-of-0.9.md). In the same check, a restart of all on starved cores took 196 s to become healthy.

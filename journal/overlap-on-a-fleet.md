@@ -11,7 +11,7 @@ They were written before any cluster was started.
 The answers are:
 
 1. **No gain showed,** so [early ticks](overlapping-epochs.md) were taken out again. Two open epochs did not win either.
-2. See [the biggest night](#the-biggest-night).
+2. **No, and [the merged build was worse than 0.9.0](#the-biggest-night) in all three pairs:** 48, 5.8 and 7.1% stale reads, against 8.0, 2.5 and 2.4%. The target is 1%.
 3. On 68 servers it had 7.6% stale reads, just after 0.9.0 had 14%. **The target of 0.5% is missed.** The hosts changed more from run to run than any two builds differ, so one pair proves little.
 
 ## All of 1x on 68 two-core servers
@@ -41,7 +41,7 @@ The rows are in the order of the runs. A p99 is that of the median load machine,
 | the floor | | | 21 | 28 | | | |
 | **the merged build, `a7ea07eb6`** | **7.6%** | 362 | 36 | 78 | 430 | 1 | 0.17 |
 
-In the third and fourth runs, 292 and 183 reads failed. A floor before the first run gave no figure, since over 1% of its requests had no answer.
+The commits `c7a381fe1` and `848c7832e` were trials, and are not in the history; `1a5d72635` and `d4fafdca1` are their merged forms. In the third and fourth runs, 292 and 183 reads failed. A floor before the first run gave no figure, since over 1% of its requests had no answer.
 
 - **The hosts grew calmer during the 80 minutes.** The same build of 0.9.0 went from 48% to 14%. So compare only neighbours.
 - **Early ticks:** of three neighbouring pairs, they lost two (73 against 70%, and 4.8 against 1.6%) and won one (4.8 against 10%). That is no win. They may not be a loss either, and a quieter fleet could tell.
@@ -76,3 +76,37 @@ Until 90% were prepared, an owner computed for 14% of the time, sent for 23%, wa
 **The servers wait for one another because each is full of packets.** The node uses 0.53 of a server's two cores. The kernel and the tunnel use 0.86 more, for 5,500 packets a second each way, and the host withholds 0.17.
 Of those packets, 3,300 go to clients, about one for each request: a reader has too few calls for one server to share a packet. So even the tick takes 65 ms to reach the last server, and no server is last at a step in over a fifth of the epochs.
 Overlap shortens the usual epoch's wait, but the stale reads come from the epochs in which some server stalls. The next thing to try is fewer packets for each read and update, or servers with a real network card.
+
+## The biggest night
+
+Thirty four-core servers took 20 million events a second of `viral`, with 20,000 reads and 5,000 updates, from 16 load machines. Each run founded a new cluster, warmed up for 50 s, and was measured for 80 s. After 13 s, one server shared its cores with eight busy loops for 30 s. After 55 s, another was killed.
+The runs took 104 core-hours. **No answer was wrong,** in 2.4 million reads and all rows of each run, and no request failed. The floor's p99 was 11 ms for reads and 28 for updates. Three or four servers had sick hosts, which withheld up to 1.8 cores.
+
+| build, in the order of the runs | stale | median ms from tick to commit | read and update p99 of the median second, ms | the slowed server was fenced after | partitions moved | cores withheld from the mean server |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a7ea07eb6` | **48%** | 270 | 19, 51 | 3.5 s | 1,254 | 0.29 |
+| 0.9.0 | 8.0% | 264 | 16, 42 | 1.7 s | 2,526 | 0.23 |
+| `a7ea07eb6` | **5.8%** | 270 | 18, 47 | 2.1 s | 1,240 | 0.24 |
+| 0.9.0 | 2.5% | 217 | 16, 38 | 2.1 s | 2,725 | 0.19 |
+| `a7ea07eb6` | **7.1%** | 236 | 16, 38 | 4.7 s | 1,216 | 0.16 |
+| 0.9.0 | 2.4% | 205 | 14, 35 | 1.7 s | 2,147 | 0.12 |
+
+**Take this for a regression until it is explained.** The hosts grew calmer, and the new build went first in each pair. But its last run was also worse than the run of 0.9.0 before it.
+
+- In the first run, one load machine's streams were up to 9 s behind from the warm-up until the 37th second, while epochs were on time. We did not find why. Two sick servers were fenced then, and a third was fenced later.
+- Our guess for the others is that the new rules react to truly unequal hosts more slowly. In its second run, 0.9.0 fenced three sick servers within 14 s, which the budget for fences forbids. It also shares work by speed within seconds, where the trial takes a minute, and so half of such a run.
+- No death was followed by a fence within the measured time, in either build.
+
+This is the last run of the new build. An epoch took 273 ms in the mean, about ten times [the limit](where-the-time-goes.md#the-machines-and-the-limit).
+
+| mean ms from the tick until a server | half | 90% | last | why the last was last |
+| --- | --- | --- | --- | --- |
+| has routed its input | 15 | 26 | 44 | other threads 46%, began late 25% |
+| has the opening | 56 | 58 | 64 | began late 68% |
+| has run stage 1 | 114 | 150 | 196 | slower cores 38%, other threads 33%, host 19% |
+| has run stage 2 | 220 | 231 | 241 | began late 48% |
+| has its lineage on three disks | 236 | 250 | 259 | began late 73% |
+| knows of the commit | 277 | 279 | 293 | a peer or link 49%, began late 43% |
+
+Until 90% were prepared, an owner computed for 28% of the time, sent for 21%, was on its disk for 2%, and waited for a slower server for 49%. **One server was last in stage 1 in 43% of the epochs,** which is what sharing by speed should end.
+Next, run this night with the budget for fences and the trial for speeds each taken out alone, in alternating order, and for longer than the trial.
